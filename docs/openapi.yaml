@@ -1084,7 +1084,7 @@ components:
       required: [id, metadata, schema_id]
       properties:
         id: {$ref: "#/components/schemas/SnapshotId"}
-        metadata: {type: string, description: "Its metadata file, absolute or relative to the source's location. For an attached table it may be `MANIFEST_LIST#table=UUID&rows=N&crc32c=HEX`."}
+        metadata: {type: string, description: "Its metadata file, absolute or relative to the source's location. For an attached table it may be `MANIFEST_LIST#table=UUID&rows=N&crc32c=HEX`, perhaps with `&ids=NAME:ID,...&unbounded=ID,...`."}
         schema_id: {$ref: "#/components/schemas/SchemaId"}
     Manifest:
       type: object
@@ -1335,7 +1335,7 @@ components:
       required: [id, metadata]
       properties:
         id: {$ref: "#/components/schemas/SnapshotId"}
-        metadata: {$ref: "#/components/schemas/Text"}
+        metadata: {type: string, minLength: 1, maxLength: 131072, description: "Up to 1,024 characters, unless it has `&ids=`, which needs level 12."}
     DropTable:
       description: Ends the table's claims too. Pinned cuts stay readable, and a collector then frees its stores.
       type: object

@@ -17,6 +17,9 @@ public final class Limits {
     public static final int NOTE_BYTES = 1 << 20;
     public static final int NAME_LENGTH = 128;
     public static final int TEXT_LENGTH = 1024;
+    /** Of the text that names an attached snapshot, which may hold its table's name mapping. */
+    public static final int ATTACHED_SNAPSHOT_LENGTH = 128 << 10;
+
     public static final int CHANGES_PER_COMMIT = 1024;
     public static final int RANGES_PER_COMMIT = 2 * 65_536;
     public static final int DEFINED_BYTES_PER_COMMIT = 64 << 20;
@@ -64,9 +67,13 @@ public final class Limits {
 
     /** Checks free text, such as a location or a holder. It must survive a trip through UTF-8 and a terminal. */
     public static String text(String what, String text) {
-        if (text.isEmpty() || text.length() > TEXT_LENGTH) {
+        return text(what, text, TEXT_LENGTH);
+    }
+
+    public static String text(String what, String text, int longest) {
+        if (text.isEmpty() || text.length() > longest) {
             throw ErrorCode.MALFORMED.exception(
-                    "expected the length of %s from 1 to %d; found %d", what, TEXT_LENGTH, text.length());
+                    "expected the length of %s from 1 to %d; found %d", what, longest, text.length());
         }
         for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
             int c = text.codePointAt(i);

@@ -54,6 +54,6 @@ public record AttachSource(
 
     @Override
     public FormatLevel level() {
-        return noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+        return noticed ? FormatLevel.LEVEL_12 : source.level();
     }
 }

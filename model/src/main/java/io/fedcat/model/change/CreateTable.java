@@ -1,5 +1,6 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
@@ -14,5 +15,10 @@ public record CreateTable(
         columns = Limits.some("columns", columns, Limits.COLUMNS_PER_TABLE);
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
         sources = List.copyOf(sources);
+    }
+
+    @Override
+    public FormatLevel level() {
+        return sources.stream().map(SourceSpec::level).reduce(FormatLevel.OLDEST, FormatLevel::max);
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
@@ -52,7 +53,15 @@ public record SourceSpec(
     /** See {@link Snapshot}. */
     public record ExistingSnapshot(long id, String metadata) {
         public ExistingSnapshot {
-            Limits.text("a metadata file", metadata);
+            Limits.text(
+                    "a metadata file",
+                    metadata,
+                    describesFields(metadata) ? Limits.ATTACHED_SNAPSHOT_LENGTH : Limits.TEXT_LENGTH);
+        }
+
+        /** Readers of level 11 would take such a text for the name of a file. */
+        private static boolean describesFields(String metadata) {
+            return metadata.contains("&ids=");
         }
     }
 
@@ -90,6 +99,13 @@ public record SourceSpec(
             int fieldOffset,
             Map<String, String> mapping) {
         this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, null, null);
+    }
+
+    /** See {@link io.fedcat.model.change.Change#level}. */
+    public FormatLevel level() {
+        return snapshot != null && ExistingSnapshot.describesFields(snapshot.metadata())
+                ? FormatLevel.LEVEL_12
+                : FormatLevel.OLDEST;
     }
 
     public static SourceSpec log(String name, String location, int lanes) {

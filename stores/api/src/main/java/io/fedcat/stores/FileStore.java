@@ -89,8 +89,15 @@ public interface FileStore extends Store {
         return batches(file, columns).rows();
     }
 
-    /** For an engine with a Parquet reader of its own. */
-    FileBytes open(DataFile file);
+    /**
+     * An engine must ask this before it uses {@link #check} or {@link #copy}. It may read the file's footer.
+     *
+     * @throws io.fedcat.stores.error.StoreException if an attached file does not hold these columns as Iceberg's readers need
+     */
+    FileAccess access(DataFile file, Projection columns);
+
+    /** For an engine with a Parquet reader of its own, which will read these columns. */
+    FileBytes open(DataFile file, Projection columns);
 
     /**
      * For an engine that insists on opening the file by itself, to call first. It reads the file's footer and these columns.

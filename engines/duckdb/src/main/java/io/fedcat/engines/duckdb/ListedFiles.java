@@ -1,12 +1,19 @@
 package io.fedcat.engines.duckdb;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.Stores;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +23,7 @@ import java.util.stream.Stream;
  * @param all whether the source has no other files that the scan needs
  */
 record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean all) {
-    /** It stops at a remote file whose local copy has no room. */
+    /** It passes over a file whose values need converting, or whose local copy has no room. */
     static ListedFiles first(long most, Stores stores, TableScan scan, Source source, Database database) {
         if (most == 0) {
             return new ListedFiles(scan, source, List.of(), false);
@@ -24,10 +31,12 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
         try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
             List<Split.OfFile> seen =
                     splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
-            List<LocalFile> files = seen.stream()
-                    .limit(most)
-                    .map(split -> LocalFile.of(split, database))
-                    .takeWhile(Optional::isPresent)
+            List<Split.OfFile> first = seen.stream().limit(most).toList();
+            List<FileAccess> access = (source.showsAttachedTable() ? first.parallelStream() : first.stream())
+                    .map(split -> scan.access(stores, split))
+                    .toList();
+            List<LocalFile> files = IntStream.range(0, first.size())
+                    .mapToObj(i -> LocalFile.of(first.get(i), access.get(i), database))
                     .flatMap(Optional::stream)
                     .toList();
             return new ListedFiles(scan, source, files, files.size() == seen.size());
@@ -36,9 +45,16 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
 
     /** Lists the other files, anew for each call. */
     Stream<Split> rest(Stores stores) {
-        return all
-                ? Stream.empty()
-                : scan.fileSplitsThroughCache(stores, source).skip(files.size());
+        if (all) {
+            return Stream.empty();
+        }
+        // Counted, since an owner's manifests may list one file twice.
+        Map<String, Long> listed = files.stream()
+                .collect(groupingBy(file -> file.split().file().path(), ConcurrentHashMap::new, counting()));
+        return scan.fileSplitsThroughCache(stores, source)
+                .filter(split -> listed.computeIfPresent(
+                                ((Split.OfFile) split).file().path(), (path, left) -> left > 0 ? left - 1 : null)
+                        == null);
     }
 
     /** Checks the columns that the scan reads, and fetches those of remote files, on all cores. */

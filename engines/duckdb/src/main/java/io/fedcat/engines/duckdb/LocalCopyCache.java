@@ -82,10 +82,14 @@ final class LocalCopyCache {
         return ofProcess;
     }
 
-    /** A file that exists, but may be empty. There is none if running queries use all the room. */
-    synchronized Optional<Copy> acquire(DataFile file) {
+    /**
+     * A file that exists, but may be empty. There is none if running queries use all the room.
+     *
+     * @param variant tells apart copies of one file with different footers
+     */
+    synchronized Optional<Copy> acquire(DataFile file, String variant) {
         // Another program may have replaced an attached file.
-        String key = file.bytes() + " " + file.path();
+        String key = variant + " " + file.bytes() + " " + file.path();
         Copy copy = copies.get(key);
         try {
             if (copy == null) {

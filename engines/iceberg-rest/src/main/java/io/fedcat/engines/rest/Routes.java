@@ -107,6 +107,8 @@ final class Routes implements Handler<HttpServerRequest> {
         String namespace = names.group("namespace");
         String table = names.group("table");
         boolean allowsNegativeZero = "allow".equalsIgnoreCase(request.getHeader(SnapshotExporter.NEGATIVE_ZERO_HEADER));
+        boolean mayBePolars =
+                String.valueOf(request.getHeader(HttpHeaders.USER_AGENT)).contains("PyIceberg");
         return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
             if (namespace == null) {
                 return listNamespaces(caller, request.getParam("parent", ""));
@@ -115,7 +117,7 @@ final class Routes implements Handler<HttpServerRequest> {
                 TableReference reference = TableReference.parse(namespace, table);
                 return head
                         ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT)
-                        : loadTable(caller, reference, allowsNegativeZero, account);
+                        : loadTable(caller, reference, allowsNegativeZero, mayBePolars, account);
             }
             if (names.group("tables") != null) {
                 return listTables(caller, namespace);
@@ -126,11 +128,15 @@ final class Routes implements Handler<HttpServerRequest> {
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
     private CompletableFuture<Reply> loadTable(
-            Caller caller, TableReference reference, boolean allowsNegativeZero, RequestMemory.Account account) {
+            Caller caller,
+            TableReference reference,
+            boolean allowsNegativeZero,
+            boolean mayBePolars,
+            RequestMemory.Account account) {
         return caller.cut(reference)
                 .thenCompose(table -> {
                     account.raiseTo(Footprint.ofRequest(table));
-                    return snapshots.load(table, reference.version() != null);
+                    return snapshots.load(table, reference.version() != null, mayBePolars);
                 })
                 .thenApply(bodies -> new Reply(
                         200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));

@@ -27,7 +27,8 @@ final class Snapshots implements AutoCloseable {
             CatalogId catalog,
             long restoredAt,
             long table,
-            @Nullable Long changedAt) {}
+            @Nullable Long changedAt,
+            boolean forPolars) {}
 
     /** The bodies for callers without and with {@link SnapshotExporter#NEGATIVE_ZERO_HEADER}. */
     @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
@@ -59,14 +60,22 @@ final class Snapshots implements AutoCloseable {
     /**
      * @param table of a cut that has just been received
      * @param exactly whether the reply must show this very version of the table, and not a later one
+     * @param mayBePolars whether the caller is PyIceberg, through which Polars loads tables
      */
-    CompletableFuture<Replies> load(Table table, boolean exactly) {
+    CompletableFuture<Replies> load(Table table, boolean exactly, boolean mayBePolars) {
         stores.allowedLocations().admit(table);
-        Key key = new Key(table.catalogId(), table.restoredAt(), table.id(), exactly ? table.changedAt() : null);
+        Key key = new Key(
+                table.catalogId(),
+                table.restoredAt(),
+                table.id(),
+                exactly ? table.changedAt() : null,
+                mayBePolars && SnapshotExporter.differsForPolars(table));
         // It is weighed again at each load, since a table may have grown.
         long heapBytes = Footprint.ofExports(table);
         return queues.asMap()
-                .compute(key, (unused, kept) -> new Kept(kept == null ? newQueue() : kept.queue(), heapBytes))
+                .compute(
+                        key,
+                        (unused, kept) -> new Kept(kept == null ? newQueue(key.forPolars()) : kept.queue(), heapBytes))
                 .queue()
                 .request(table);
     }
@@ -76,8 +85,8 @@ final class Snapshots implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private ExportQueue<Replies> newQueue() {
-        SnapshotExporter exporter = new SnapshotExporter(stores);
+    private ExportQueue<Replies> newQueue(boolean forPolars) {
+        SnapshotExporter exporter = new SnapshotExporter(stores, forPolars);
         return new ExportQueue<>(
                 table -> {
                     TableMetadata metadata = exporter.export(table);

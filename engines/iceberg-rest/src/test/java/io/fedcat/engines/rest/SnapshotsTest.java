@@ -50,7 +50,7 @@ class SnapshotsTest {
             for (long version = 6; version < 46; version++) {
                 Table table = first.with(version, schema, first.sources());
                 versions.add(new WeakReference<>(table));
-                snapshots.load(table, true).join();
+                snapshots.load(table, true, false).join();
             }
             System.gc();
             assertThat(versions).filteredOn(table -> table.get() != null).hasSizeLessThan(20);
@@ -58,6 +58,6 @@ class SnapshotsTest {
     }
 
     private static String load(Snapshots snapshots, Table table) {
-        return new String(snapshots.load(table, false).join().usual(), UTF_8);
+        return new String(snapshots.load(table, false, false).join().usual(), UTF_8);
     }
 }

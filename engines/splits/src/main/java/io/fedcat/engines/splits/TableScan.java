@@ -8,6 +8,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
@@ -174,7 +175,14 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** For an engine's own reader of Parquet, which must find each column by its {@link #fieldId}. */
     public FileBytes open(Stores stores, Split.OfFile split) {
-        return stores.files(table, table.source(split.source())).open(split.file());
+        Source source = table.source(split.source());
+        return stores.files(table, source).open(split.file(), Projection.of(table, source, columns));
+    }
+
+    /** For an engine that opens files by itself, to ask before it checks or copies one. */
+    public FileAccess access(Stores stores, Split.OfFile split) {
+        Source source = table.source(split.source());
+        return stores.files(table, source).access(split.file(), Projection.of(table, source, columns));
     }
 
     /** A file may lack this field, or hold it under any name, or in a narrower type. */

@@ -127,6 +127,10 @@ public final class ColumnMatcher {
             throw new StoreException("needs a field of type %s or narrower; found %s"
                     .formatted(column.type(), field.get().typeName()));
         }
+        if (field.isPresent() && field.get().misfit() != null) {
+            throw new StoreException("needs its field as a %s in every file, but %s. Have the owner rewrite that file"
+                    .formatted(field.get().typeName(), field.get().misfit()));
+        }
         if (column.key() && field.filter(ExistingField::inEveryFile).isEmpty()) {
             throw new StoreException("is a key, so it needs a field that every file has");
         }

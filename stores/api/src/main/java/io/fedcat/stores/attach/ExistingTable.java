@@ -30,9 +30,15 @@ public record ExistingTable(
      * @param typeName as Iceberg writes it
      * @param type absent if no column can have it
      * @param inEveryFile false if some files were written before the field was added
+     * @param misfit names a file that does not hold the field in its type, if there is one
      */
     public record ExistingField(
-            int id, String name, String typeName, @Nullable ScalarType type, boolean inEveryFile) {
+            int id,
+            String name,
+            String typeName,
+            @Nullable ScalarType type,
+            boolean inEveryFile,
+            @Nullable String misfit) {
         boolean fits(ScalarType column) {
             return type != null && (type.equals(column) || type.widensTo(column));
         }

@@ -4,6 +4,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -27,6 +28,7 @@ public final class Projection {
     private final long schemaId;
     private final String source;
     private final SourceKind kind;
+    private final @Nullable Snapshot attached;
     private final List<Column> columns;
     private final List<Field> fields;
     private final FirstPositions firstPositions;
@@ -40,6 +42,7 @@ public final class Projection {
         this.schemaId = table.schema().id();
         this.source = source.name();
         this.kind = source.kind();
+        this.attached = source.showsAttachedTable() ? source.files().snapshot() : null;
         this.columns = List.copyOf(columns);
         this.fields = List.copyOf(fields);
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
@@ -75,6 +78,11 @@ public final class Projection {
 
     public SourceKind kind() {
         return kind;
+    }
+
+    /** The snapshot of somebody else's table that the source shows, if it does. */
+    public @Nullable Snapshot attached() {
+        return attached;
     }
 
     public List<Column> columns() {

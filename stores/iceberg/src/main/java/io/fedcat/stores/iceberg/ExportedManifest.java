@@ -58,7 +58,7 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
                             "snapshot-id",
                             snapshotId,
                             "sequence-number",
-                            0L)
+                            lastSequenceNumber(manifests))
                     .forEach(list::setMeta);
             list.create(ENTRY, out);
             for (ExportedManifest manifest : manifests) {
@@ -67,9 +67,21 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
         }
     }
 
+    static long lastSequenceNumber(List<ExportedManifest> manifests) {
+        return manifests.stream()
+                .mapToLong(ExportedManifest::sequenceNumber)
+                .max()
+                .orElse(0);
+    }
+
+    /** A manifest that has just been written has none yet, and no other list will name it. */
+    long sequenceNumber() {
+        return Math.max(0, manifest.sequenceNumber());
+    }
+
     /**
-     * Every manifest is listed as unpartitioned, which is safe because each data file holds all of its columns. Sequence
-     * numbers only order deletes, and there are none.
+     * A manifest of a folded snapshot gets the very entry that it has there, since a client may remember entries by their paths. All of
+     * fedcat's own are unpartitioned.
      */
     private GenericRecord toEntry() {
         int existingFiles = requireNonNullElse(manifest.existingFilesCount(), 0);
@@ -77,10 +89,10 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
         GenericRecord entry = new GenericData.Record(ENTRY);
         entry.put(ManifestFile.PATH.name(), manifest.path());
         entry.put(ManifestFile.LENGTH.name(), manifest.length());
-        entry.put(ManifestFile.SPEC_ID.name(), 0);
+        entry.put(ManifestFile.SPEC_ID.name(), manifest.partitionSpecId());
         entry.put(ManifestFile.MANIFEST_CONTENT.name(), manifest.content().id());
-        entry.put(ManifestFile.SEQUENCE_NUMBER.name(), 0L);
-        entry.put(ManifestFile.MIN_SEQUENCE_NUMBER.name(), 0L);
+        entry.put(ManifestFile.SEQUENCE_NUMBER.name(), sequenceNumber());
+        entry.put(ManifestFile.MIN_SEQUENCE_NUMBER.name(), Math.max(0, manifest.minSequenceNumber()));
         entry.put(ManifestFile.SNAPSHOT_ID.name(), requireNonNullElse(manifest.snapshotId(), 0L));
         entry.put(ManifestFile.ADDED_FILES_COUNT.name(), files - existingFiles);
         entry.put(ManifestFile.EXISTING_FILES_COUNT.name(), existingFiles);

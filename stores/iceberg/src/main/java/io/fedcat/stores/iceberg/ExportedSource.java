@@ -1,16 +1,16 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.error.NotExportableException;
+import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.Footer;
-import io.fedcat.stores.iceberg.parquet.LocalCopies;
+import io.fedcat.stores.iceberg.parquet.MisfitFileException;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,11 +22,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Supplies one file store's manifests to successive exported snapshots, which list nearly all unchanged. Each manifest is read
+ * Supplies one file store's manifests to successive exported snapshots, which list nearly all of fedcat's own unchanged. Each manifest is read
  * once, to check it, and is remembered for as long as the source's bounds have it. One thread at a time may call it.
  */
 final class ExportedSource {
@@ -35,39 +36,38 @@ final class ExportedSource {
 
     /**
      * @param manifests those that are listed as they are
-     * @param rewritten what is listed in place of those whose bounds leave out a NaN
-     * @param renumbered those that are listed with copies of some of their files
+     * @param served what is listed in place of the others
      * @param misread values of the files that only some engines get wrong
      */
     record Export(
-            List<ExportedManifest> manifests,
-            List<ManifestWithoutNaNBounds> rewritten,
-            List<RenumberedManifest> renumbered,
-            List<MisreadValueFinder.Misread> misread) {}
+            List<ExportedManifest> manifests, List<ServedManifest> served, List<MisreadValueFinder.Misread> misread) {}
 
-    private record Rewrite(String manifest, List<FileField> floating) {}
-
-    private record Renumbering(Rewrite rewrite, Map<Integer, Integer> ids) {}
+    /** All that decides what is listed for a manifest. */
+    private record Serving(List<FileField> fields, Map<Integer, Integer> newIds) {}
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
+    private final boolean forPolars;
     private final Map<String, Checked> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
-    private final Map<Rewrite, Optional<ManifestWithoutNaNBounds>> rewrites = new HashMap<>();
-    private final Map<Renumbering, RenumberedManifest> renumberings = new HashMap<>();
+    private final Map<String, Optional<ServedManifest>> served = new HashMap<>();
+    private final AttachedFiles attachedFiles;
     private final FooterScrubber footers;
-    private final MisreadFiles misread;
-    private final MisreadValueFinder values = new MisreadValueFinder();
-
+    private MisreadFiles misread;
+    private MisreadValueFinder values = new MisreadValueFinder();
+    private Serving serving = new Serving(List.of(), Map.of());
     private @Nullable Snapshot snapshot;
     private List<Listing> snapshotListings = List.of();
     private List<Schema> snapshotSchemas = List.of();
 
-    ExportedSource(IcebergStore store) {
+    /** @param forPolars see {@link SnapshotExporter#differsForPolars} */
+    ExportedSource(IcebergStore store, boolean forPolars) {
+        this.forPolars = forPolars;
         this.io = store.io();
         this.layout = store.layout();
         this.footers = new FooterScrubber(io, layout);
-        this.misread = new MisreadFiles(io, layout);
+        this.misread = new MisreadFiles(layout);
+        this.attachedFiles = store.attachedFiles();
     }
 
     /**
@@ -89,6 +89,7 @@ final class ExportedSource {
         Set<String> paths = manifests.stream().map(ExportedSource::pathOf).collect(Collectors.toSet());
         checked.keySet().retainAll(paths);
         fieldsByManifest.keySet().retainAll(paths);
+        served.keySet().retainAll(paths);
 
         manifests.removeIf(manifest -> manifest.entry().files() == 0);
         List<Schema> written = Stream.concat(
@@ -105,37 +106,56 @@ final class ExportedSource {
             }
         }
         List<FileField> fields = own.subList(0, columns.size());
-        footers.check(manifests.stream().map(Checked::listing).toList(), fields, isAttached());
-        requireNoneMisread(columns.source(), fields, manifests, written);
-        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(columns.source(), fields, manifests);
-
-        // fedcat's own manifests have no bounds of floats or doubles.
-        List<FileField> floating = fields.stream()
-                .filter(field -> isAttached() && ManifestWithoutNaNBounds.concerns(field))
-                .toList();
-        rewrites.keySet()
-                .removeIf(known ->
-                        !paths.contains(known.manifest()) || !known.floating().equals(floating));
-        List<ExportedManifest> unchanged = new ArrayList<>();
-        List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
-        List<RenumberedManifest> renumbered = new ArrayList<>();
-        renumberings
-                .keySet()
-                .removeIf(known ->
-                        !rewrites.containsKey(known.rewrite()) || !known.ids().equals(newIds));
-        for (Checked manifest : manifests) {
-            Rewrite rewrite = new Rewrite(pathOf(manifest), floating);
-            Optional<ManifestWithoutNaNBounds> withoutBounds = rewrites.computeIfAbsent(
-                    rewrite, unknown -> ManifestWithoutNaNBounds.of(manifest.listing(), layout, floating));
-            if (newIds.keySet().stream().anyMatch(id -> fieldsOf(manifest).contains(id))) {
-                renumbered.add(renumberings.computeIfAbsent(
-                        new Renumbering(rewrite, newIds),
-                        unknown -> RenumberedManifest.of(manifest.listing(), layout, newIds, floating)));
-            } else {
-                withoutBounds.ifPresentOrElse(rewritten::add, () -> unchanged.add(manifest.entry()));
-            }
+        try {
+            return export(columns.source(), fields, newIds, manifests, written);
+        } catch (MisfitFileException e) {
+            throw new NotExportableException(String.valueOf(e.getMessage()));
         }
-        return new Export(unchanged, rewritten, renumbered, misreadValues);
+    }
+
+    private Export export(
+            String source,
+            List<FileField> columns,
+            Map<Integer, Integer> newIds,
+            List<Checked> manifests,
+            List<Schema> written) {
+        // No attached file has a column that was added beside it, and so adding one has no footer read again.
+        List<FileField> fields = columns.stream()
+                .filter(field -> isAttached() ? field.id() <= Source.LAST_OWNER_FIELD : mayBeMisread(field, written))
+                .toList();
+        AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
+        FileIO files = attached == null ? io : attached;
+        footers.check(manifests.stream().map(Checked::listing).toList(), attached);
+        requireNoneMisread(source, files, columns, manifests, written);
+        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
+
+        if (!serving.equals(new Serving(fields, newIds))) {
+            serving = new Serving(fields, newIds);
+            served.clear();
+        }
+        List<ExportedManifest> unchanged = new ArrayList<>();
+        List<ServedManifest> replaced = new ArrayList<>();
+        for (Checked manifest : manifests) {
+            served.computeIfAbsent(pathOf(manifest), unknown -> inPlaceOf(manifest, attached))
+                    .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
+        }
+        return new Export(unchanged, replaced, misreadValues);
+    }
+
+    /** Empty for a manifest that may be listed as it is. */
+    private Optional<ServedManifest> inPlaceOf(Checked manifest, @Nullable AttachedFileIO attached) {
+        Listing listing = manifest.listing();
+        ExportedManifest entry = manifest.entry();
+        return attached == null
+                ? ServedManifest.ofOwn(
+                        entry, listing, layout, new AttachedFileIO(io, Map.of(), serving.fields()), forPolars)
+                : Optional.of(ServedManifest.ofAttached(entry, listing, layout, attached, serving.newIds(), forPolars));
+    }
+
+    /** Whether a manifest of fedcat's own may need a copy because of this field. */
+    private boolean mayBeMisread(FileField field, List<Schema> written) {
+        return (field.type().kind() == Kind.LONG && MisreadFiles.wasInt(field, written))
+                || (forPolars && field.isStoredUnderAnotherName());
     }
 
     /**
@@ -155,11 +175,11 @@ final class ExportedSource {
 
     /** Returns the values that hide no rows. Those that could in one of fedcat's own files have been refused by their footer. */
     private List<MisreadValueFinder.Misread> requireNoneHidden(
-            String source, List<FileField> fields, List<Checked> manifests) {
+            String source, FileIO opener, List<FileField> fields, List<Checked> manifests) {
         Map<String, Supplier<List<String>>> files = new HashMap<>();
         manifests.forEach(manifest -> files.put(
                 pathOf(manifest), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
-        List<MisreadValueFinder.Misread> found = values.in(io, files, fields);
+        List<MisreadValueFinder.Misread> found = values.in(opener, files, fields);
         for (MisreadValueFinder.Misread each : found) {
             if (each.found().hidesRows() && isAttached()) {
                 throw new NotExportableException(
@@ -171,9 +191,9 @@ final class ExportedSource {
     }
 
     private void requireNoneMisread(
-            String source, List<FileField> fields, List<Checked> manifests, List<Schema> written) {
+            String source, FileIO opener, List<FileField> fields, List<Checked> manifests, List<Schema> written) {
         boolean attached = isAttached();
-        misread.first(manifests.stream().map(Checked::listing).toList(), fields, written, !attached)
+        misread.first(opener, manifests.stream().map(Checked::listing).toList(), fields, written, !attached)
                 .ifPresent(found -> {
                     throw new NotExportableException(
                             "expected files in '%s' that stock engines filter rightly; found %s, in which %s. %s"
@@ -199,7 +219,18 @@ final class ExportedSource {
             snapshotListings = stored.listings();
             snapshotSchemas = stored.table().schemas();
         }
+        if (wanted != null && wanted.wasAttached() && !idsIn(wanted).equals(idsIn(snapshot))) {
+            // The same files now have other fields.
+            fieldsByManifest.clear();
+            served.clear();
+            misread = new MisreadFiles(layout);
+            values = new MisreadValueFinder();
+        }
         snapshot = wanted;
+    }
+
+    private Map<String, Integer> idsIn(@Nullable Snapshot some) {
+        return some == null ? Map.of() : attachedFiles.ioFor(some, List.of()).ids();
     }
 
     /** Reading a manifest compares it with its count of rows. An engine would take a truncated manifest for a short one. */
@@ -251,12 +282,10 @@ final class ExportedSource {
     /** The ids of the fields that any of the manifest's files has, from their footers. */
     private Set<Integer> fieldsOf(Checked manifest) {
         return fieldsByManifest.computeIfAbsent(pathOf(manifest), path -> {
-            Set<Integer> fields = new HashSet<>();
-            try (LocalCopies local = new LocalCopies(io)) {
-                Footer.of(manifest.listing().bareFiles(file -> local.withFooter(layout.resolve(file.location()))))
-                        .forEach(footer -> fields.addAll(footer.fieldIds()));
-            }
-            return fields;
+            AttachedFileIO opener = new AttachedFileIO(io, idsIn(snapshot), List.of());
+            return manifest.listing().bareFiles(file -> layout.resolve(file.location())).parallelStream()
+                    .flatMap(file -> opener.newInputFile(file).footer().fieldIds().stream())
+                    .collect(Collectors.toSet());
         });
     }
 

@@ -78,7 +78,9 @@ final class FileListing {
         SnapshotManifests manifests = cached(snapshot, SnapshotManifests.class, any -> true, none -> load(snapshot));
         Ranges ranges = new Ranges(ranged, rangedFields, manifests.schemas());
         // Each manifest of an attached table says what schema it was written under.
-        Function<Schema, Ranges> trusted = snapshot.wasAttached() ? this::rangesUnder : header -> ranges;
+        Function<Schema, Ranges> trusted = snapshot.wasAttached()
+                ? header -> rangesUnder(header).ofAttached(store.attachedFiles().unboundedIn(snapshot))
+                : header -> ranges;
         return manifests.listings().stream()
                 .map(listing -> new Part(listing.manifest().path(), () -> listing, trusted, snapshot.wasAttached()))
                 .toList();

@@ -1,7 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,16 +39,16 @@ final class FooterScrubber {
     }
 
     /**
-     * @param attached whether the files are somebody else's. Each new one is then compared with its manifest at once.
+     * @param attached opens the files if they are somebody else's. Each new one is then compared with its manifest at once.
      * @throws MissingDataException from when a damaged footer is found, until the file is restored or no longer listed
      */
-    void check(List<Listing> listings, List<FileField> fields, boolean attached) {
+    void check(List<Listing> listings, @Nullable AttachedFileIO attached) {
         if (manifests.retainAll(listings.stream().map(FooterScrubber::pathOf).collect(Collectors.toSet()))) {
             files.removeIf(file -> !manifests.contains(file.manifest()));
         }
         for (Listing listing : listings) {
             if (!manifests.contains(pathOf(listing))) {
-                files.addAll(attached ? attachedIn(listing, fields) : ownIn(listing));
+                files.addAll(attached != null ? attachedIn(listing, attached) : ownIn(listing));
                 manifests.add(pathOf(listing));
             }
         }
@@ -73,14 +73,13 @@ final class FooterScrubber {
         return listing.bareFiles(file -> new Watched(pathOf(listing), layout.resolve(file.location()), null));
     }
 
-    private List<Watched> attachedIn(Listing listing, List<FileField> fields) {
+    private List<Watched> attachedIn(Listing listing, AttachedFileIO attached) {
         return listing.wholeFiles().parallelStream()
                 .map(file -> {
                     String location = layout.resolve(file.location());
-                    return new Watched(
-                            pathOf(listing),
-                            location,
-                            FooterCheck.fingerprint(io.newInputFile(location), file, fields));
+                    int fingerprint = FooterCheck.fingerprint(io.newInputFile(location));
+                    FooterCheck.compare(attached.newInputFile(location), file, attached.fields());
+                    return new Watched(pathOf(listing), location, fingerprint);
                 })
                 .toList();
     }

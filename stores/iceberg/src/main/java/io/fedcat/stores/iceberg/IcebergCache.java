@@ -239,7 +239,7 @@ final class IcebergCache implements CacheDirectory {
         return newPath(files, version, suffix);
     }
 
-    /** A new path for one of the {@link RenumberedCopies} that serve the cuts of one schema. */
+    /** A new path for one of the {@link Copies} that serve the cuts of one schema. */
     String newRenumbered(long schemaId, String suffix) {
         return newPath(renumbered, schemaId, suffix);
     }

@@ -6,6 +6,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.ColumnRanges;
+import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
@@ -18,8 +19,10 @@ import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.FooterCheck;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
@@ -62,6 +65,7 @@ final class IcebergStore implements FileStore {
     private final MisreadFiles misread;
     private final Confirmations confirmations;
     private final ManifestCache manifests = new ManifestCache();
+    private final AttachedFiles attachedFiles;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -69,8 +73,9 @@ final class IcebergStore implements FileStore {
         this.layout = new Layout(tenancy);
         this.fence = new RestoreFence(io, layout);
         this.cache = new IcebergCache(io, layout, tenancy.restoredAt());
+        this.attachedFiles = new AttachedFiles(io, manifests);
         this.readBack = new ReadBack(io, layout);
-        this.misread = new MisreadFiles(io, layout);
+        this.misread = new MisreadFiles(layout);
         this.confirmations = new Confirmations(io, layout);
     }
 
@@ -168,19 +173,26 @@ final class IcebergStore implements FileStore {
     @Override
     public BatchReader batches(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        return ParquetReader.open(io, file, columns);
+        return ParquetReader.open(attachedFiles.ioFor(columns), file, columns);
     }
 
     @Override
-    public FileBytes open(io.fedcat.stores.DataFile file) {
+    public FileAccess access(io.fedcat.stores.DataFile file, Projection columns) {
+        return attachedFiles.access(file, columns, () -> requireLength(file));
+    }
+
+    @Override
+    public FileBytes open(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        return CheckedFile.open(io.newInputFile(file.path()));
+        InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path());
+        return input instanceof AttachedFile attached ? attached.open() : CheckedFile.open(input);
     }
 
     @Override
     public void check(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        CheckedFile.check(io.newInputFile(file.path()), fieldsForEngines(columns));
+        InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path());
+        CheckedFile.check(asPlanned(input, FileAccess.DIRECT), fieldsForEngines(columns));
     }
 
     @Override
@@ -188,10 +200,23 @@ final class IcebergStore implements FileStore {
         List<FileField> fields = fieldsForEngines(columns);
         // A sound copy is not read again, and it may have been made for another table.
         ConfinedFileIO.requireReadable(io, file.path());
-        if (!LocalCopies.isSound(into, file.bytes(), fields)) {
+        FileAccess access = access(file, columns);
+        long bytes = access instanceof FileAccess.Mended mended ? mended.bytes() : file.bytes();
+        if (!LocalCopies.isSound(into, bytes, fields)) {
             requireLength(file);
-            LocalCopies.copy(io.newInputFile(file.path(), file.bytes()), fields, into);
+            InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path(), file.bytes());
+            LocalCopies.copy(asPlanned(input, access), fields, into);
         }
+    }
+
+    /** An answer of {@link #access} is remembered, and the footer may have been damaged since. */
+    private static InputFile asPlanned(InputFile input, FileAccess access) {
+        if (input instanceof AttachedFile attached
+                && (attached.footer().needsConversion()
+                        || attached.footer().differs() != access instanceof FileAccess.Mended)) {
+            throw FooterCheck.damaged(input.location());
+        }
+        return input;
     }
 
     /** The columns, and the lane and position that only a cached file has. */
@@ -227,7 +252,7 @@ final class IcebergStore implements FileStore {
     public Optional<Snapshot> rewriteMisread(long token, Projection columns, Snapshot base) {
         StoredSnapshot stored = load(base);
         List<FileField> fields = FileField.of(columns).subList(0, columns.size());
-        return misread.first(stored.listings(), fields, stored.table().schemas(), true)
+        return misread.first(io, stored.listings(), fields, stored.table().schemas(), true)
                 .map(found -> merge(token, columns, stored, List.of(found.file())));
     }
 
@@ -404,6 +429,10 @@ final class IcebergStore implements FileStore {
         return layout;
     }
 
+    AttachedFiles attachedFiles() {
+        return attachedFiles;
+    }
+
     IcebergCache icebergCache() {
         return cache;
     }
@@ -430,6 +459,7 @@ final class IcebergStore implements FileStore {
                                         written.findType(fields.get(i).id())));
             }
             if (columns.columns().get(i).key()
+                    && !written.columns().isEmpty()
                     && written.findField(fields.get(i).id()) == null) {
                 throw new StoreException(
                         "expected the attached table '%s' to have the key '%s' as field %d; found no such field. %s"

@@ -1,32 +1,21 @@
 package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
 import io.fedcat.stores.attach.ManifestListPointer;
-import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.parquet.Footer;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -37,7 +26,6 @@ final class Inspection {
     private static final int MAX_HINT_BYTES = 1024;
 
     private final SupportsPrefixOperations io;
-    private final Set<Integer> fieldsInEveryFile = new HashSet<>();
 
     Inspection(SupportsPrefixOperations io) {
         this.io = io;
@@ -57,22 +45,24 @@ final class Inspection {
                     "expected %s to have a current snapshot with a manifest list; found none, so there is nothing to attach"
                             .formatted(path));
         }
-        table.schema().columns().forEach(field -> fieldsInEveryFile.add(field.fieldId()));
+        FooterSurvey footers = new FooterSurvey(io, table);
         List<Listing> listings = Listing.of(io, snapshot, table::spec);
-        long rows = listings.stream().mapToLong(this::checkFiles).sum();
+        long rows = listings.stream().mapToLong(footers::check).sum();
         String manifestList = snapshot.manifestListLocation();
         ManifestListPointer pointer = new ManifestListPointer(
                 manifestList,
                 Objects.toString(table.uuid(), ""),
                 rows,
-                AttachedSnapshot.checksum(io, manifestList, listings));
+                AttachedSnapshot.checksum(io, manifestList, listings),
+                footers.ids(),
+                footers.unbounded());
         // A reply that ended early would have given a checksum that no later reader can match.
         AttachedSnapshot.fromManifestList(io, snapshot.snapshotId(), pointer);
         return new ExistingTable(
                 table.location(),
                 snapshot.snapshotId(),
                 pointer,
-                fields(table),
+                fields(table, footers),
                 ancestry(table),
                 OwnerTables.maintainedLocations(table),
                 OwnerTables.laterMetadata(io, path, table).orElse(null));
@@ -88,7 +78,7 @@ final class Inspection {
         return commits;
     }
 
-    private List<ExistingField> fields(TableMetadata table) {
+    private static List<ExistingField> fields(TableMetadata table, FooterSurvey footers) {
         List<ExistingField> fields = new ArrayList<>();
         for (NestedField field : table.schema().columns()) {
             if (field.initialDefaultLiteral() != null) {
@@ -101,42 +91,10 @@ final class Inspection {
                     field.name(),
                     field.type().toString(),
                     type,
-                    fieldsInEveryFile.contains(field.fieldId())));
+                    footers.isInEveryFile(field.fieldId()),
+                    footers.misfitOf(field.fieldId())));
         }
         return fields;
-    }
-
-    /** Compares the footer of each of a manifest's files with what the manifest says, and returns their rows. */
-    private long checkFiles(Listing listing) {
-        Set<Integer> partitioning = requireNonNull(
-                        listing.specs().get(listing.manifest().partitionSpecId()))
-                .identitySourceIds();
-        List<DataFile> files = listing.bareFiles(DataFile::copyWithoutStats);
-        try (LocalCopies local = new LocalCopies(io)) {
-            Map<String, DataFile> byCopy = new HashMap<>();
-            files.forEach(file -> byCopy.put(local.withFooter(file.location()), file));
-            byCopy.forEach((copy, file) -> expect(file, "bytes", file.fileSizeInBytes(), Disk.size(Path.of(copy))));
-            for (Footer footer : byCopy.isEmpty() ? List.<Footer>of() : Footer.of(List.copyOf(byCopy.keySet()))) {
-                DataFile file = requireNonNull(byCopy.get(footer.path()));
-                expect(file, "rows", file.recordCount(), footer.rows());
-                // Iceberg's readers would find such fields by name, or take their values from the manifest. Ours would
-                // read null.
-                if (footer.fieldIds().isEmpty() || !footer.fieldIds().containsAll(partitioning)) {
-                    throw new StoreException(
-                            "expected %s to have field ids, and the columns that it is partitioned by. Rewrite the table's data files first."
-                                    .formatted(file.location()));
-                }
-                fieldsInEveryFile.retainAll(footer.fieldIds());
-            }
-        }
-        return files.stream().mapToLong(DataFile::recordCount).sum();
-    }
-
-    private static void expect(DataFile file, String unit, long listed, long found) {
-        if (listed != found) {
-            throw new MissingDataException("expected %s to have %d %s, as its manifest says; found %d"
-                    .formatted(file.location(), listed, unit, found));
-        }
     }
 
     /**

@@ -92,11 +92,11 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                         .sum();
     }
 
-    /** The schema that it was written under, which says what types its ranges have. */
+    /** The schema that it was written under, which says what types its ranges have. It is empty if its writer gave none, as Paimon does. */
     Schema schema() {
         try {
-            return SchemaParser.fromJson(
-                    BoundedAvroIO.headerOf(io.newInputFile(manifest)).getOrDefault("schema", ""));
+            String json = BoundedAvroIO.headerOf(io.newInputFile(manifest)).get("schema");
+            return json == null ? new Schema() : SchemaParser.fromJson(json);
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 
 /** One CRC-32C over several of Iceberg's metadata files, which have no checksums of their own. */
 final class MetadataChecksum {
@@ -32,8 +34,11 @@ final class MetadataChecksum {
     }
 
     static int ofFile(FileIO io, String path) {
-        try (CheckedInputStream in =
-                new CheckedInputStream(io.newInputFile(path).newStream(), new CRC32C())) {
+        return ofFile(path, () -> io.newInputFile(path));
+    }
+
+    static int ofFile(String path, Supplier<InputFile> file) {
+        try (CheckedInputStream in = new CheckedInputStream(file.get().newStream(), new CRC32C())) {
             in.transferTo(OutputStream.nullOutputStream());
             return (int) in.getChecksum().getValue();
         } catch (IOException | RuntimeException e) {

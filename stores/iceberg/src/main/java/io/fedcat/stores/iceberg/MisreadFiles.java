@@ -17,15 +17,13 @@ import org.apache.iceberg.types.Type.TypeID;
 final class MisreadFiles {
     record Misread(DataFile file, String reason) {}
 
-    private final FileIO io;
     private final Layout layout;
     private List<FileField> judgedFields = List.of();
 
     /** By manifest, the files that are known to be sound. A fold lists the same files in another manifest. */
     private final Map<String, Set<String>> sound = new HashMap<>();
 
-    MisreadFiles(FileIO io, Layout layout) {
-        this.io = io;
+    MisreadFiles(Layout layout) {
         this.layout = layout;
     }
 
@@ -34,7 +32,7 @@ final class MisreadFiles {
      * @param own whether fedcat wrote the files
      */
     synchronized Optional<Misread> first(
-            List<Listing> listings, List<FileField> columns, List<Schema> written, boolean own) {
+            FileIO io, List<Listing> listings, List<FileField> columns, List<Schema> written, boolean own) {
         List<FileField> fields = columns.stream()
                 .filter(field -> Misreadings.canOccurIn(field.type().kind(), !own || wasInt(field, written)))
                 .toList();
@@ -62,7 +60,7 @@ final class MisreadFiles {
         return Optional.empty();
     }
 
-    private static boolean wasInt(FileField field, List<Schema> written) {
+    static boolean wasInt(FileField field, List<Schema> written) {
         return written.stream()
                 .map(schema -> schema.findType(field.id()))
                 .anyMatch(type -> type != null && type.typeId() == TypeID.INTEGER);

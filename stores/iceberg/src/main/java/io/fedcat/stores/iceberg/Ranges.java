@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -48,6 +50,20 @@ final class Ranges {
                         new Field(field.id(), field.type(), IcebergTypes.of(field.type())));
             }
         }
+    }
+
+    /**
+     * An earlier release noted no unreliable bounds when it attached a table. Those of decimals are the ones that Iceberg's writers
+     * take over from a footer although they may be wrong.
+     */
+    static boolean areUsedIfAttached(ScalarType type) {
+        return IcebergTypes.hasRange(type) && type.kind() != ColumnType.Kind.DECIMAL;
+    }
+
+    /** Leaves only what an attached table's manifests can be trusted for. */
+    Ranges ofAttached(Set<Integer> unbounded) {
+        byColumn.values().removeIf(field -> unbounded.contains(field.id()) || !areUsedIfAttached(field.type()));
+        return this;
     }
 
     /** A column can be mapped to a field that once had another type, whose bounds would mislead. */

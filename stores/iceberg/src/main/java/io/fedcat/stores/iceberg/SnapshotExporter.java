@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
@@ -17,8 +18,10 @@ import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import io.fedcat.stores.iceberg.parquet.Copy;
+import io.fedcat.stores.iceberg.parquet.Copy.Stored;
 import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.RenumberedFile;
+import io.fedcat.stores.iceberg.parquet.ListedBounds;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,9 +32,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -53,11 +59,15 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.BinaryType;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a whole table of a cut as an ordinary Iceberg table with one snapshot. The snapshot lists the manifests of every
- * file store unchanged, and one new manifest with the cached files that hold the rows of the logs and row stores.
+ * file store, or {@linkplain ServedManifest copies} of them, and one new manifest with the cached files that hold the rows of the logs and row stores.
  *
  * <p>The new manifests, the manifest list and the metadata file are written among the {@linkplain TableCache cache's} files. So
  * the table's collector deletes them by the cache's rule, even if this process has died: once the horizon has passed every cut
@@ -97,17 +107,37 @@ public final class SnapshotExporter {
             long changedAt,
             long beganAtNanos,
             Set<CachedFile> fitting,
-            Map<RenumberedFile, String> copies,
+            List<ExportedManifest> copies,
             TableMetadata metadata) {}
 
     private final Stores stores;
+    private final boolean forPolars;
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
-    private final RenumberedCopies renumberedCopies = new RenumberedCopies();
+    private final Copies fileCopies = new Copies(4, Duration.ZERO);
+
+    /** A manifest is read whole to check it, and every table with attached history has such copies. */
+    private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1));
+
     private @Nullable Last last;
 
     public SnapshotExporter(Stores stores) {
+        this(stores, false);
+    }
+
+    /** @param forPolars only for a table that {@link #differsForPolars} */
+    public SnapshotExporter(Stores stores, boolean forPolars) {
         this.stores = stores;
+        this.forPolars = forPolars;
+    }
+
+    /**
+     * Whether a caller that may be Polars needs snapshots of its own. They list copies of the files that have a time under its column's
+     * name, for which no other engine should have to wait. See {@link FileField#isStoredUnderAnotherName}.
+     */
+    public static boolean differsForPolars(Table table) {
+        return table.schema().columns().stream()
+                .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME);
     }
 
     /**
@@ -129,21 +159,15 @@ public final class SnapshotExporter {
         Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
 
         List<ExportedManifest> manifests = new ArrayList<>();
-        List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
-        List<RenumberedManifest> renumbered = new ArrayList<>();
+        List<ServedManifest> served = new ArrayList<>();
         List<Misread> misread = new ArrayList<>();
         for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
             manifests.addAll(stored.manifests());
-            rewritten.addAll(stored.rewritten());
-            renumbered.addAll(stored.renumbered());
+            served.addAll(stored.served());
             misread.addAll(stored.misread());
         }
-        Map<RenumberedFile, String> copies = renumberedCopies.of(
-                renumbered.stream()
-                        .flatMap(manifest -> manifest.renumbered().values().stream())
-                        .toList(),
-                store,
-                table.schema().id());
+        List<ExportedManifest> copies = copiesOf(served, store, table.schema().id());
+        manifests.addAll(copies);
         Cover cover = stores.cache(table).completeButForMisfits(table);
         List<CachedFile> fitting = new Cover(cover.pieces(), List.of()).files();
         if (last != null && last.copies().equals(copies) && isReusable(last, table, fitting, store)) {
@@ -158,22 +182,22 @@ public final class SnapshotExporter {
         misread.addAll(cachedValues.in(store.io(), cachedFiles, FileField.of(columns)));
         try {
             List<InMemoryOutputFile> files = new ArrayList<>();
-            renumbered.forEach(manifest -> rewritten.add(manifest.listing(copies)));
-            for (ManifestWithoutNaNBounds manifest : rewritten) {
-                OutputFile copy = newFile(store, table, ".avro", files);
-                write(copy, manifest.bytes());
-                manifests.add(manifest.at(copy.location()));
-            }
             if (!cached.isEmpty()) {
-                manifests.add(writeManifest(newFile(store, table, ".avro", files), table, schema, cached));
+                manifests.add(writeManifest(newFile(store, table, ".avro", files), table, columns, schema, cached));
             }
             manifests.add(writeEmptyDeletes(newFile(store, table, ".deletes.avro", files), table));
             OutputFile list = newFile(store, table, ".list.avro", files);
             ExportedManifest.writeList(list, table.changedAt(), manifests);
-            OutputFile file = newFile(store, table, ".metadata.json", files);
+            String file = store.icebergCache().newFile(table.changedAt(), ".metadata.json");
             TableMetadata metadata = metadata(
                     store, table, schema, snapshot(table, list, manifests), properties(table, misread, misfits), file);
-            write(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8));
+            for (TableMetadata each : Stream.of(metadata, allowingNegativeZero(metadata))
+                    .distinct()
+                    .toList()) {
+                InMemoryOutputFile json = new InMemoryOutputFile(each.metadataFileLocation());
+                write(json, TableMetadataParser.toJson(each).getBytes(UTF_8));
+                files.add(json);
+            }
             // Nobody knows their names yet, so they may become durable in any order, and a caller waits for only one
             // round trip.
             files.parallelStream()
@@ -189,14 +213,34 @@ public final class SnapshotExporter {
         }
     }
 
-    /** The same snapshot for a caller who has sent {@link #NEGATIVE_ZERO_HEADER}. */
+    /** The same snapshot for a caller who has sent {@link #NEGATIVE_ZERO_HEADER}. Where that differs, it has a file of its own. */
     public static TableMetadata allowingNegativeZero(TableMetadata exported) {
-        return TableMetadata.buildFrom(TableMetadata.buildFrom(exported)
-                        .removeProperties(Set.of(TRINO_OPTION))
-                        .build())
-                .discardChanges()
-                .withMetadataLocation(exported.metadataFileLocation())
-                .build();
+        if (!exported.properties().containsKey(TRINO_OPTION)) {
+            return exported;
+        }
+        // Parsed and not built, since a builder would stamp each result with another time.
+        ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(exported), node -> (ObjectNode) node);
+        ((ObjectNode) json.get("properties")).remove(TRINO_OPTION);
+        return TableMetadataParser.fromJson(
+                exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
+    }
+
+    private List<ExportedManifest> copiesOf(List<ServedManifest> served, IcebergStore store, long schemaId) {
+        if (served.isEmpty()) {
+            return List.of();
+        }
+        Map<String, Long> present = store.icebergCache().listRenumbered(schemaId);
+        List<Copy> wanted = served.stream()
+                .flatMap(manifest -> manifest.copies().values().stream())
+                .toList();
+        Map<UUID, Stored> files = fileCopies.of(wanted, present, store, schemaId);
+        List<ManifestCopy> manifests =
+                served.stream().map(manifest -> manifest.listing(files)).toList();
+        Map<UUID, Stored> stored = manifestCopies.of(manifests, present, store, schemaId);
+        return IntStream.range(0, served.size())
+                .mapToObj(i -> served.get(i)
+                        .at(Objects.requireNonNull(stored.get(manifests.get(i).digest()))))
+                .toList();
     }
 
     /** Anyone may delete the cache, and with it the files of the last snapshot. */
@@ -226,7 +270,8 @@ public final class SnapshotExporter {
                 .retainAll(
                         fileStores.stream().map(source -> open(table, source)).toList());
         return fileStores.stream()
-                .map(source -> sources.computeIfAbsent(open(table, source), ExportedSource::new)
+                .map(source -> sources.computeIfAbsent(
+                                open(table, source), store -> new ExportedSource(store, forPolars))
                         .export(source.files(), Projection.all(table, source), exported))
                 .toList();
     }
@@ -254,7 +299,8 @@ public final class SnapshotExporter {
         }
     }
 
-    private static ExportedManifest writeManifest(OutputFile file, Table table, Schema schema, List<CachedFile> cached)
+    private static ExportedManifest writeManifest(
+            OutputFile file, Table table, Projection columns, Schema schema, List<CachedFile> cached)
             throws IOException {
         ManifestWriter<DataFile> manifest = ManifestFiles.write(
                 NextSnapshot.FORMAT_VERSION,
@@ -263,7 +309,8 @@ public final class SnapshotExporter {
                 table.changedAt(),
                 Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
         try (manifest) {
-            cached.forEach(each -> manifest.add(describe(each)));
+            List<FileField> fields = FileField.of(columns);
+            cached.forEach(each -> manifest.add(describe(each, fields)));
         }
         long rows = cached.stream().mapToLong(CachedFile::rows).sum();
         return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows);
@@ -308,7 +355,7 @@ public final class SnapshotExporter {
     }
 
     /** The size must be exact. An engine that is told too small a size skips the rest of the file without an error. */
-    private static DataFile describe(CachedFile file) {
+    private static DataFile describe(CachedFile file, List<FileField> fields) {
         Map<Integer, Long> values = new HashMap<>();
         Map<Integer, Long> nulls = new HashMap<>();
         Map<Integer, ByteBuffer> lower = new HashMap<>();
@@ -323,11 +370,12 @@ public final class SnapshotExporter {
                 upper.put(field, metrics.upper());
             }
         });
+        ListedBounds bounds = ListedBounds.of(lower, upper, fields);
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(file.path())
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(file.bytes())
-                .withMetrics(new Metrics(file.rows(), null, values, nulls, null, lower, upper))
+                .withMetrics(new Metrics(file.rows(), null, values, nulls, null, bounds.lower(), bounds.upper()))
                 .build();
     }
 
@@ -351,6 +399,7 @@ public final class SnapshotExporter {
         byte[] json = Json.write(Map.of(
                 "snapshot-id", table.changedAt(),
                 "timestamp-ms", System.currentTimeMillis(),
+                "sequence-number", ExportedManifest.lastSequenceNumber(manifests),
                 "schema-id", 0,
                 "manifest-list", list.location(),
                 "summary", summary));
@@ -363,8 +412,8 @@ public final class SnapshotExporter {
             Schema schema,
             Snapshot snapshot,
             Map<String, String> properties,
-            OutputFile file) {
-        TableMetadata metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
+            String file) {
+        TableMetadata.Builder metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
                 .assignUUID(new UUID(table.catalogId().bits(), table.id()).toString())
                 // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept
                 // there.
@@ -373,11 +422,27 @@ public final class SnapshotExporter {
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted())
                 .setProperties(properties)
-                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
-                .build();
-        return TableMetadata.buildFrom(metadata)
+                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH);
+        decimalsAsBytes(schema).ifPresent(metadata::addSchema);
+        return TableMetadata.buildFrom(metadata.build())
                 .discardChanges()
-                .withMetadataLocation(file.location())
+                .withMetadataLocation(file)
                 .build();
+    }
+
+    /**
+     * Polars 1.44 takes a manifest's negative bound of a decimal for a positive one, and a missing one for 0. It uses no bounds of a
+     * field that has another type in any of the table's schemas. No snapshot has this schema.
+     */
+    private static Optional<Schema> decimalsAsBytes(Schema schema) {
+        List<NestedField> fields = schema.columns().stream()
+                .filter(field -> field.type().typeId() == TypeID.DECIMAL)
+                .map(field -> NestedField.optional(
+                        field.fieldId(),
+                        field.name(),
+                        BinaryType.get(),
+                        "Keeps Polars from misreading this decimal's bounds"))
+                .toList();
+        return fields.isEmpty() ? Optional.empty() : Optional.of(new Schema(fields));
     }
 }

@@ -56,6 +56,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
@@ -114,7 +115,7 @@ class AttachedTableTest {
                         .build())
                 .commit();
         Fixture events = attach();
-        ExportedSource exported = new ExportedSource((IcebergStore) store(events));
+        ExportedSource exported = new ExportedSource((IcebergStore) store(events), false);
 
         assertThatExceptionOfType(NotExportableException.class)
                 .isThrownBy(() -> exported.export(events.source().files(), events.all(), FileField.of(events.all())))
@@ -168,7 +169,7 @@ class AttachedTableTest {
                 bounds(new Snapshot(existing.snapshotId(), existing.snapshot().metadata(), 1));
         Fixture events =
                 Fixture.of(SourceKind.FILES, existing.location()).drop("note").change("id", "delta", "double");
-        ExportedSource exported = new ExportedSource((IcebergStore) store(events));
+        ExportedSource exported = new ExportedSource((IcebergStore) store(events), false);
 
         Throwable refusal = catchThrowable(() -> exported.export(bounds, events.all(), FileField.of(events.all())));
 
@@ -261,7 +262,9 @@ class AttachedTableTest {
 
         assertThat(exported.properties().get(stopsTrino)).contains("'ratio' has -0.0");
         assertThat(allowed.properties()).doesNotContainKey(stopsTrino).containsKey("split-lookback");
-        assertThat(allowed.metadataFileLocation()).isEqualTo(exported.metadataFileLocation());
+        for (TableMetadata served : List.of(exported, allowed)) {
+            assertThat(Path.of(served.metadataFileLocation())).hasContent(TableMetadataParser.toJson(served));
+        }
     }
 
     private TableMetadata exportOwn(double delta, float ratio) {

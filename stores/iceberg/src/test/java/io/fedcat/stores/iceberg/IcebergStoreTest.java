@@ -225,7 +225,7 @@ class IcebergStoreTest {
                 store.list(bounds(null, write(rows)), events.all()).findAny().orElseThrow();
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-        try (FileBytes bytes = store.open(file)) {
+        try (FileBytes bytes = store.open(file, events.all())) {
             long before = threads.getCurrentThreadAllocatedBytes();
             bytes.read(file.bytes() / 2, new byte[1], 0, 1);
             assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8 << 20);
@@ -435,7 +435,7 @@ class IcebergStoreTest {
 
     /** In two reads, which meet inside a part. */
     private byte[] bytesOf(DataFile file) {
-        try (FileBytes opened = store.open(file)) {
+        try (FileBytes opened = store.open(file, events.all())) {
             byte[] bytes = new byte[(int) opened.length()];
             opened.read(9, bytes, 9, bytes.length - 9);
             opened.read(0, bytes, 0, 9);

@@ -5,12 +5,15 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
+import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.fs.FileStatus;
@@ -46,6 +49,7 @@ final class FileBatches implements Batches {
 
     private final List<Column> columns;
     private final FileBytes bytes;
+    private final Map<Column, Conversion> conversions = new HashMap<>();
     private final VectorizedParquetRecordReader decoder =
             new VectorizedParquetRecordReader(null, AS_WRITTEN, "UTC", AS_WRITTEN, "UTC", false, ROWS);
 
@@ -74,9 +78,11 @@ final class FileBatches implements Batches {
         ColumnVector[] vectors = new ColumnVector[columns.size()];
         for (int i = 0; i < vectors.length; i++) {
             ScalarType type = columns.get(i).type();
-            vectors[i] = storedAs(type).equals(SparkTypes.of(type))
+            Conversion conversion = conversions.get(columns.get(i));
+            ColumnVector stored = conversion == null
                     ? decoded.column(i)
-                    : asText(decoded.column(i), decoded.numRows(), type);
+                    : converted(decoded.column(i), decoded.numRows(), conversion, type);
+            vectors[i] = storedAs(type).equals(SparkTypes.of(type)) ? stored : asText(stored, decoded.numRows(), type);
         }
         return new ColumnarBatch(vectors, decoded.numRows());
     }
@@ -107,14 +113,14 @@ final class FileBatches implements Batches {
         }
     }
 
-    private static JobConf settings(TableScan scan, Split.OfFile split, Footer footer) {
+    private JobConf settings(TableScan scan, Split.OfFile split, Footer footer) {
         StructType wanted = new StructType();
         for (Column column : scan.columns()) {
             int fieldId = scan.fieldId(split, column);
             MetadataBuilder id = new MetadataBuilder().putLong("parquet.field.id", fieldId);
             // Spark picks a field by its id, but then finds the type to decode it as by the name that it has in the
             // file.
-            wanted = wanted.add(footer.nameOf(fieldId), storedAs(column.type()), true, id.build());
+            wanted = wanted.add(footer.nameOf(fieldId), decodedAs(column, fieldId), true, id.build());
         }
         JobConf settings = new JobConf(false);
         settings.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
@@ -126,6 +132,37 @@ final class FileBatches implements Batches {
         settings.setBoolean("spark.sql.parquet.inferTimestampNTZ.enabled", true);
         settings.setBoolean("spark.sql.legacy.parquet.nanosAsLong", false);
         return settings;
+    }
+
+    private DataType decodedAs(Column column, int fieldId) {
+        Conversion conversion = bytes.conversions().get(fieldId);
+        if (conversion == null) {
+            return storedAs(column.type());
+        }
+        conversions.put(column, conversion);
+        return conversion.isOfBytes() ? DataTypes.BinaryType : DataTypes.LongType;
+    }
+
+    private static ColumnVector converted(ColumnVector stored, int rows, Conversion conversion, ScalarType type) {
+        OnHeapColumnVector values = new OnHeapColumnVector(rows, storedAs(type));
+        for (int row = 0; row < rows; row++) {
+            if (stored.isNullAt(row)) {
+                values.putNull(row);
+                continue;
+            }
+            long number = conversion.isOfBytes()
+                    ? conversion.apply(stored.getBinary(row))
+                    : conversion.apply(stored.getLong(row));
+            switch (type.kind()) {
+                case INT -> values.putInt(row, Conversion.toInt(number));
+                case LONG, TIME, TIMESTAMP, TIMESTAMPTZ -> values.putLong(row, number);
+                case FLOAT -> values.putFloat(row, (float) Double.longBitsToDouble(number));
+                case DOUBLE -> values.putDouble(row, Double.longBitsToDouble(number));
+                case BOOLEAN, DECIMAL, DATE, STRING, UUID, BINARY ->
+                    throw new IllegalArgumentException("expected no conversion to " + type);
+            }
+        }
+        return values;
     }
 
     private static DataType storedAs(ScalarType type) {

@@ -5,6 +5,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.model.schema.Column;
+import io.fedcat.stores.Conversion;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.reader.ParquetReader;
@@ -16,6 +17,7 @@ import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +36,12 @@ final class FilePages implements ConnectorPageSource {
     private final ParquetReader decoder;
     private final List<Column> columns;
     private final int[] channels;
+    private final Map<Column, Conversion> conversions;
     private boolean finished;
 
-    private FilePages(ParquetBytes file, ParquetReader decoder, List<Column> columns, List<Column> stored) {
+    private FilePages(ParquetBytes file, ParquetReader decoder, List<Column> columns, Footer footer) {
+        List<Column> stored = List.copyOf(footer.fields().keySet());
+        this.conversions = footer.conversions();
         this.file = file;
         this.decoder = decoder;
         this.columns = columns;
@@ -64,8 +69,7 @@ final class FilePages implements ConnectorPageSource {
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty());
-            return new FilePages(
-                    file, decoder, scan.columns(), List.copyOf(footer.fields().keySet()));
+            return new FilePages(file, decoder, scan.columns(), footer);
         } catch (IOException | RuntimeException e) {
             file.close();
             throw unreadable(file, e);
@@ -77,9 +81,9 @@ final class FilePages implements ConnectorPageSource {
         try {
             SourcePage page = decoder.nextPage();
             finished = page == null;
-            return page == null || page.getChannelCount() == channels.length
+            return page == null || (page.getChannelCount() == channels.length && conversions.isEmpty())
                     ? page
-                    : new PaddedPage(page, columns, channels);
+                    : new PaddedPage(page, columns, channels, conversions);
         } catch (IOException e) {
             throw unreadable(file, e);
         }

@@ -9,6 +9,7 @@ import io.fedcat.engines.trino.handles.ScanHandle;
 import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
+import io.fedcat.stores.Conversion;
 import io.fedcat.stores.error.MissingDataException;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.ParquetTypeUtils;
@@ -19,12 +20,15 @@ import io.trino.parquet.reader.MetadataReader;
 import io.trino.parquet.reader.RowGroupInfo;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.Type;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.PrimitiveColumnIO;
 import org.apache.parquet.schema.MessageType;
@@ -35,8 +39,9 @@ import org.joda.time.DateTimeZone;
  * another column since the file was written.
  *
  * @param fields of those of the scan's columns that the file has, in the scan's order
+ * @param conversions of those whose decoded values need one
  */
-record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields) {
+record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields, Map<Column, Conversion> conversions) {
     static Footer read(ParquetBytes file, TableScan scan, ParquetReaderOptions options) throws IOException {
         ParquetMetadata whole = MetadataReader.readFooter(file, options, Optional.empty(), Optional.empty());
         Split.OfFile split = file.split();
@@ -49,10 +54,14 @@ record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields) {
                 .filter(field -> field.getType().getId() != null)
                 .collect(toMap(field -> field.getType().getId().intValue(), field -> field));
         Map<Column, PrimitiveColumnIO> fields = new LinkedHashMap<>();
+        Map<Column, Conversion> conversions = new HashMap<>();
         for (Column column : scan.columns()) {
-            Optional.ofNullable(byId.get(scan.fieldId(split, column))).ifPresent(field -> fields.put(column, field));
+            int id = scan.fieldId(split, column);
+            Optional.ofNullable(byId.get(id)).ifPresent(field -> fields.put(column, field));
+            Optional.ofNullable(file.conversions().get(id))
+                    .ifPresent(conversion -> conversions.put(column, conversion));
         }
-        return new Footer(whole, fields);
+        return new Footer(whole, fields, conversions);
     }
 
     /** Each with the type that its column has now, to which the decoder widens it. */
@@ -60,10 +69,14 @@ record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields) {
         return fields.entrySet().stream()
                 .map(field -> new io.trino.parquet.Column(
                         field.getValue().getName(),
-                        ParquetTypeUtils.constructField(
-                                        TrinoTypes.of(field.getKey().type()), field.getValue())
+                        ParquetTypeUtils.constructField(decodedAs(field.getKey()), field.getValue())
                                 .orElseThrow()))
                 .toList();
+    }
+
+    private Type decodedAs(Column column) {
+        Conversion conversion = conversions.get(column);
+        return conversion == null ? TrinoTypes.of(column.type()) : ConvertedBlocks.decodedAs(conversion);
     }
 
     /** Those of the slice's row groups that statistics and dictionaries cannot rule out. */
@@ -72,8 +85,10 @@ record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields) {
             throws IOException {
         Map<ColumnHandle, ColumnDescriptor> stored = new HashMap<>();
         fields.forEach((column, field) -> stored.put(ColumnRef.of(column), field.getColumnDescriptor()));
+        Set<ColumnHandle> comparable = new HashSet<>(stored.keySet());
+        conversions.keySet().forEach(column -> comparable.remove(ColumnRef.of(column)));
         TupleDomain<ColumnDescriptor> known =
-                wanted.filter((column, domain) -> stored.containsKey(column)).transformKeys(stored::get);
+                wanted.filter((column, domain) -> comparable.contains(column)).transformKeys(stored::get);
         return PredicateUtils.getFilteredRowGroups(
                 slice.from(),
                 slice.to() - slice.from(),

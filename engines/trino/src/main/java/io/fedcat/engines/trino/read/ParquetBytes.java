@@ -6,6 +6,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.trino.handles.Failures;
+import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.memory.context.LocalMemoryContext;
@@ -33,6 +34,10 @@ final class ParquetBytes implements ParquetDataSource {
 
     Split.OfFile split() {
         return split;
+    }
+
+    Map<Integer, Conversion> conversions() {
+        return bytes.conversions();
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** Iceberg's access to absolute paths on the local disk. Hadoop's would start a process for each file. */
-final class DiskFileIO implements SupportsPrefixOperations {
+public final class DiskFileIO implements SupportsPrefixOperations {
     @Override
     public InputFile newInputFile(String path) {
         return org.apache.iceberg.Files.localInput(path);

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
@@ -10,6 +11,7 @@ import io.fedcat.stores.iceberg.parquet.Checksums.Part;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -45,6 +47,7 @@ public final class CheckedFile implements FileBytes {
     private @Nullable ForeignPages foreign;
     private @Nullable Part loaded;
     private byte[] buffer = new byte[0];
+    private Map<Integer, Conversion> conversions = Map.of();
 
     record Span(long from, long to) {}
 
@@ -57,7 +60,9 @@ public final class CheckedFile implements FileBytes {
     public static CheckedFile open(InputFile input) {
         CheckedFile file = withoutParts(input);
         try {
-            Checksums.tailOf(file.path, file.length).ifPresent(file::learnParts);
+            if (!AttachedFile.isMended(input)) {
+                Checksums.tailOf(file.path, file.length).ifPresent(file::learnParts);
+            }
             return file;
         } catch (RuntimeException e) {
             file.close();
@@ -136,6 +141,16 @@ public final class CheckedFile implements FileBytes {
         } catch (IOException e) {
             throw new MissingDataException("could not read the footer of " + path, e);
         }
+    }
+
+    CheckedFile needing(Map<Integer, Conversion> needed) {
+        conversions = needed;
+        return this;
+    }
+
+    @Override
+    public Map<Integer, Conversion> conversions() {
+        return conversions;
     }
 
     @Override

@@ -29,6 +29,18 @@ public record FileField(int id, String name, ScalarType type) {
     static final FileField POSITION =
             new FileField(DataFile.CACHED_POSITION, "cached-position", ColumnType.of(ColumnType.Kind.LONG));
 
+    /**
+     * Polars 1.44 filters a time's microseconds as if they were nanoseconds, unless it must first rename the field. So a time has a
+     * name in the files that no column can have.
+     */
+    public boolean isStoredUnderAnotherName() {
+        return type.kind() == ColumnType.Kind.TIME;
+    }
+
+    String nameInFiles() {
+        return isStoredUnderAnotherName() ? name + "-micros" : name;
+    }
+
     /** The fields of a cached file: one for each column, then the row's lane and position, then its origin. */
     public static List<FileField> ofCached(Projection columns) {
         List<FileField> fields = new ArrayList<>(of(columns));

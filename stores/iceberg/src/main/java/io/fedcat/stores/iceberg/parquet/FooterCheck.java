@@ -3,8 +3,6 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.stores.error.MissingDataException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,16 +28,17 @@ public final class FooterCheck {
     /** A checksum of the footer as it is now. */
     public static int fingerprint(InputFile input) {
         try (CheckedFile file = CheckedFile.open(input)) {
-            return fingerprint(file.footer());
+            byte[] tail = file.footer().tail();
+            return Checksums.of(tail, tail.length);
         }
     }
 
     /**
-     * As {@link #fingerprint(InputFile)}, but it first compares the footer with the file's manifest.
+     * Compares the footer with the file's manifest.
      *
      * @param listed with its counts of values
      */
-    public static int fingerprint(InputFile input, DataFile listed, List<FileField> fields) {
+    public static void compare(InputFile input, DataFile listed, List<FileField> fields) {
         try (CheckedFile file = CheckedFile.open(input)) {
             ParquetFooter footer = file.footer();
             long rows = footer.metadata().getRow_groups().stream()
@@ -54,10 +53,9 @@ public final class FooterCheck {
                                     .mapToLong(ColumnMetaData::getNum_values)
                                     .sum()
                             != rows);
-            if (rows != listed.recordCount() || lacksValues || contradictsItself(footer)) {
+            if (rows != listed.recordCount() || lacksValues) {
                 throw damaged(input.location());
             }
-            return fingerprint(footer);
         }
     }
 
@@ -88,16 +86,8 @@ public final class FooterCheck {
     }
 
     private static boolean hasOnlyOtherIds(List<SchemaElement> leaves, NestedField column) {
-        return leaves.stream().anyMatch(leaf -> leaf.getName().equals(column.name()))
+        return leaves.stream()
+                        .anyMatch(leaf -> leaf.isSetField_id() && leaf.getName().equals(column.name()))
                 && leaves.stream().noneMatch(leaf -> leaf.isSetField_id() && leaf.getField_id() == column.fieldId());
-    }
-
-    private static int fingerprint(ParquetFooter footer) {
-        try {
-            byte[] bytes = ParquetFooter.encode(footer.metadata());
-            return Checksums.of(bytes, bytes.length);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -10,19 +10,22 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one job's files between a {@link FileIO} and the local disk, which is all that the embedded DuckDB can reach. A
- * local file stays where it is, unless a tenant's link could be on its path. A copy has holes where the job does not read, and goes with the job.
+ * local file stays where it is, unless a tenant's link could be on its path or its footer is mended. A copy has holes where the job does not read, and goes with the job.
  */
 public final class LocalCopies implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final FileIO io;
+    private final Map<String, MendedFooter> mended = new HashMap<>();
     private @Nullable Path directory;
 
     public LocalCopies(FileIO io) {
@@ -32,13 +35,13 @@ public final class LocalCopies implements AutoCloseable {
     /** Adds the footer and these fields of a file to a copy that outlives any job. */
     public static void copy(InputFile original, List<FileField> fields, Path into) {
         try (CheckedFile file = CheckedFile.open(original)) {
-            copy(file, file.spansOf(fields), into);
+            copy(file, AttachedFile.isMended(original) ? file.spansOfOnly(fields) : file.spansOf(fields), into);
         } catch (IOException e) {
             throw new StoreException("could not copy %s to %s".formatted(original.location(), into), e);
         }
     }
 
-    /** Whether a copy has these fields. A hole fails its checksum, and a file without fedcat's checksums is copied whole and in order. */
+    /** Whether a copy has these fields. A hole fails its checksum, and a file without fedcat's checksums is copied in order. */
     public static boolean isSound(Path copy, long bytes, List<FileField> fields) {
         try {
             if (copy.toFile().length() != bytes) {
@@ -53,41 +56,39 @@ public final class LocalCopies implements AutoCloseable {
 
     /** A local path at which these fields of a file can be read. They have passed their checksums. */
     String withFields(String location, List<FileField> fields) {
-        if (isUsedInPlace(location)) {
-            CheckedFile.check(io.newInputFile(location), fields);
-            return location;
-        }
-        try (CheckedFile file = CheckedFile.open(io.newInputFile(location))) {
-            return copy(file, file.spansOf(fields));
-        }
+        InputFile original = io.newInputFile(location);
+        return local(original, fields, AttachedFile.isMended(original));
     }
 
     /** As {@link #withFields}, for a reader that is sure to read these fields and no other. */
-    String withOnly(String location, CheckedFile file, List<FileField> fields) {
-        return isUsedInPlace(location) ? withFields(location, fields) : copy(file, file.spansOfOnly(fields));
+    String withOnly(InputFile original, List<FileField> fields) {
+        return local(original, fields, true);
+    }
+
+    /** What a query selects these fields from, at a path that one of the methods above has returned. */
+    String rowsAt(String path, List<FileField> fields) {
+        MendedFooter footer = mended.get(path);
+        return Sql.readParquet(path, fields, field -> footer != null && footer.isInNanos(field));
     }
 
     /** Checks a file that was read in place. A copy needs no second check, since it was made of checked bytes. */
     void checkAgain(String location, List<FileField> fields) {
-        if (isUsedInPlace(location)) {
+        if (isUsedInPlace(location) && mended.isEmpty()) {
             CheckedFile.check(io.newInputFile(location), fields);
         }
     }
 
-    /** A local path at which a file's footer can be read. */
-    public String withFooter(String location) {
-        // Asking for the file has the FileIO refuse a path that the table may not use.
-        InputFile original = io.newInputFile(location);
-        if (isUsedInPlace(location)) {
-            return new Location(location).path().toString();
+    private String local(InputFile original, List<FileField> fields, boolean only) {
+        if (isUsedInPlace(original.location()) && !AttachedFile.isMended(original)) {
+            CheckedFile.check(original, fields);
+            return original.location();
         }
         try (CheckedFile file = CheckedFile.open(original)) {
-            long footer = file.footer().start();
-            return copy(
-                    file,
-                    List.of(
-                            new CheckedFile.Span(0, ParquetFooter.MAGIC_BYTES),
-                            new CheckedFile.Span(footer, file.length())));
+            String path = copy(file, only ? file.spansOfOnly(fields) : file.spansOf(fields));
+            if (original instanceof AttachedFile attached && attached.footer().differs()) {
+                mended.put(path, attached.footer());
+            }
+            return path;
         }
     }
 

@@ -11,9 +11,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 
@@ -49,14 +51,15 @@ public final class MisreadValues {
 
     /** @param fields in each of which such a value {@linkplain #canOccurIn can occur} */
     public static List<Found> in(FileIO io, String location, List<FileField> fields) {
-        try (CheckedFile file = CheckedFile.open(io.newInputFile(location))) {
+        InputFile input = io.newInputFile(location);
+        try (CheckedFile file = CheckedFile.open(input)) {
             ParquetFooter footer = file.footer();
             List<FileField> holders = noted(footer.metadata(), fields).orElseGet(() -> {
                 List<FileField> suspects = fields.stream()
                         .filter(field -> footer.chunksOf(field.id()).stream()
                                 .anyMatch(chunk -> !isFloating(field) || Misreadings.mayHoldZero(chunk)))
                         .toList();
-                return suspects.isEmpty() ? suspects : scan(io, location, file, suspects);
+                return suspects.isEmpty() ? suspects : scan(io, input, suspects);
             });
             return holders.stream()
                     .map(field -> new Found(
@@ -71,13 +74,17 @@ public final class MisreadValues {
 
     /** Those of the fields that hold such a value in a local file. */
     static List<FileField> scan(Connection database, String path, List<FileField> all) throws SQLException {
+        return scan(database, fields -> Sql.readParquet(List.of(path), fields), all);
+    }
+
+    private static List<FileField> scan(
+            Connection database, Function<List<FileField>, String> rows, List<FileField> all) throws SQLException {
         List<FileField> fields = all.stream().filter(MisreadValues::canOccurIn).toList();
         List<FileField> holders = new ArrayList<>();
         if (fields.isEmpty()) {
             return holders;
         }
-        String query = "SELECT %s FROM %s"
-                .formatted(Sql.each(fields, MisreadValues::aggregate), Sql.readParquet(List.of(path), fields));
+        String query = "SELECT %s FROM %s".formatted(Sql.each(fields, MisreadValues::aggregate), rows.apply(fields));
         try (Statement sql = database.createStatement();
                 ResultSet result = sql.executeQuery(query)) {
             result.next();
@@ -115,12 +122,13 @@ public final class MisreadValues {
                         .toList());
     }
 
-    private static List<FileField> scan(FileIO io, String location, CheckedFile file, List<FileField> fields) {
+    private static List<FileField> scan(FileIO io, InputFile input, List<FileField> fields) {
         try (LocalCopies local = new LocalCopies(io);
                 Connection database = Sql.connectShared()) {
-            return scan(database, local.withOnly(location, file, fields), fields);
+            String path = local.withOnly(input, fields);
+            return scan(database, some -> local.rowsAt(path, some), fields);
         } catch (SQLException e) {
-            throw new MissingDataException("could not read " + location, e);
+            throw new MissingDataException("could not read " + input.location(), e);
         }
     }
 

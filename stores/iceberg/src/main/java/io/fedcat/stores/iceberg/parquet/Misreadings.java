@@ -1,9 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import io.fedcat.model.schema.ColumnType.Kind;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.io.InputFile;
@@ -52,7 +49,8 @@ public final class Misreadings {
     /** Whether a filter that 0 passes could skip the chunk, if its only zero is -0.0. Its manifest may have bounds that it lacks. */
     static boolean mayBeSkippedForNegativeZero(ColumnMetaData chunk) {
         Statistics known = chunk.getStatistics();
-        boolean hasPositive = known != null && known.isSetMax_value() && numberOf(known.getMax_value()) > 0;
+        boolean hasPositive =
+                known != null && known.isSetMax_value() && FooterBounds.floating(known.getMax_value()) > 0;
         return mayHoldZero(chunk) && (!hasPositive || isAllInDictionary(chunk) || chunk.isSetBloom_filter_offset());
     }
 
@@ -82,7 +80,7 @@ public final class Misreadings {
         if (known == null || !(known.isSetMax_value() || known.isSetMax())) {
             return false;
         }
-        return !Double.isNaN(numberOf(known.isSetMax_value() ? known.getMax_value() : known.getMax()));
+        return !Double.isNaN(FooterBounds.floating(known.isSetMax_value() ? known.getMax_value() : known.getMax()));
     }
 
     private static boolean hasBounds(ColumnMetaData chunk) {
@@ -101,15 +99,7 @@ public final class Misreadings {
         return known == null
                 || !known.isSetMin_value()
                 || !known.isSetMax_value()
-                || !(numberOf(known.getMin_value()) > 0 || numberOf(known.getMax_value()) < 0);
-    }
-
-    private static double numberOf(byte[] bound) {
-        ByteBuffer bytes = ByteBuffer.wrap(bound).order(LITTLE_ENDIAN);
-        return switch (bound.length) {
-            case Float.BYTES -> bytes.getFloat();
-            case Double.BYTES -> bytes.getDouble();
-            default -> Double.NaN;
-        };
+                || !(FooterBounds.floating(known.getMin_value()) > 0
+                        || FooterBounds.floating(known.getMax_value()) < 0);
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnMetaData;
 
 /** Where a field of somebody else's file has NaN. It is the greatest number in Spark's SQL, but bounds leave it out. */
@@ -24,7 +25,7 @@ public enum NaNs {
     HIDDEN_BY_FOOTER;
 
     /** @param listed with its bounds and counts. The field's values are read only if those and the footer leave a doubt. */
-    public static NaNs in(FileIO io, String location, DataFile listed, FileField field) {
+    public static NaNs in(FileIO io, InputFile input, DataFile listed, FileField field) {
         Long count = requireNonNullElse(listed.nanValueCounts(), Map.<Integer, Long>of())
                 .get(field.id());
         if (count != null && count == 0) {
@@ -32,7 +33,7 @@ public enum NaNs {
         }
         boolean boundedInManifest =
                 listed.upperBounds() != null && listed.upperBounds().containsKey(field.id());
-        try (CheckedFile file = CheckedFile.open(io.newInputFile(location))) {
+        try (CheckedFile file = CheckedFile.open(input)) {
             List<String> boundedRows = new ArrayList<>();
             long first = 0;
             for (ColumnMetaData chunk : file.footer().chunksOf(field.id())) {
@@ -46,11 +47,11 @@ public enum NaNs {
                 // A count alone makes Iceberg skip a file that has nothing but NaN.
                 return boundedInManifest || count != null ? HIDDEN_BY_MANIFEST : HARMLESS;
             }
-            return scan(io, location, file, field, boundedRows);
+            return scan(io, input, field, boundedRows);
         }
     }
 
-    private static NaNs scan(FileIO io, String location, CheckedFile file, FileField field, List<String> boundedRows) {
+    private static NaNs scan(FileIO io, InputFile input, FileField field, List<String> boundedRows) {
         // Under its own name, the field could hide the rows' numbers.
         List<FileField> fields = List.of(new FileField(field.id(), "number", field.type()));
         try (LocalCopies local = new LocalCopies(io);
@@ -59,14 +60,14 @@ public enum NaNs {
                 ResultSet result = sql.executeQuery("SELECT count(*), bool_or(%s) FROM %s WHERE isnan(number)"
                         .formatted(
                                 String.join(" OR ", boundedRows),
-                                Sql.readParquet(List.of(local.withOnly(location, file, fields)), fields)))) {
+                                Sql.readParquet(List.of(local.withOnly(input, fields)), fields)))) {
             result.next();
             if (result.getLong(1) == 0) {
                 return HARMLESS;
             }
             return result.getBoolean(2) ? HIDDEN_BY_FOOTER : HIDDEN_BY_MANIFEST;
         } catch (SQLException e) {
-            throw new MissingDataException("could not read " + location, e);
+            throw new MissingDataException("could not read " + input.location(), e);
         }
     }
 }

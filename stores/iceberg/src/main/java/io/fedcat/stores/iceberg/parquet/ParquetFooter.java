@@ -18,8 +18,13 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
-/** The footer of a Parquet file, as its own structures. It takes up the file from {@code start} on. */
-record ParquetFooter(long start, FileMetaData metadata) {
+/**
+ * The footer of a Parquet file, as its own structures. It takes up the file from {@code start} on.
+ *
+ * @param tail the file's bytes from there on. The structures lack what is of a later release of Parquet than our library.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Nothing changes or compares the bytes.
+record ParquetFooter(long start, FileMetaData metadata, byte[] tail) {
     static final int MAGIC_BYTES = 4;
 
     private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
@@ -41,9 +46,11 @@ record ParquetFooter(long start, FileMetaData metadata) {
         }
         long start = fileLength - TRAILER_BYTES - length;
         budget.take(length);
-        byte[] footer = new byte[length];
-        file.read(start, footer, 0, length);
-        return new ParquetFooter(start, BoundedThrift.readFooter(new ByteArrayInputStream(footer), length, budget));
+        byte[] tail = new byte[length + TRAILER_BYTES];
+        file.read(start, tail, 0, length);
+        System.arraycopy(trailer.array(), 0, tail, length, TRAILER_BYTES);
+        return new ParquetFooter(
+                start, BoundedThrift.readFooter(new ByteArrayInputStream(tail, 0, length), length, budget), tail);
     }
 
     static ParquetFooter read(RandomAccessFile file) throws IOException {

@@ -115,7 +115,7 @@ public final class ParquetReader implements BatchReader.Filler {
         try {
             if (result == null) {
                 String select = Sql.each(fields, ParquetReader::asReadable);
-                result = database.prepare("SELECT %s FROM %s".formatted(select, Sql.readParquet(List.of(path), fields)))
+                result = database.prepare("SELECT %s FROM %s".formatted(select, local.rowsAt(path, fields)))
                         .query();
             }
             if (!result.nextChunk()) {

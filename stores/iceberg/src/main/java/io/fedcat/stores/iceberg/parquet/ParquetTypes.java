@@ -29,7 +29,7 @@ final class ParquetTypes {
     static SchemaElement elementOf(FileField field) {
         ScalarType type = field.type();
         TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
-        SchemaElement element = new SchemaElement(field.name())
+        SchemaElement element = new SchemaElement(field.nameInFiles())
                 .setField_id(field.id())
                 .setRepetition_type(FieldRepetitionType.OPTIONAL);
         return switch (type.kind()) {

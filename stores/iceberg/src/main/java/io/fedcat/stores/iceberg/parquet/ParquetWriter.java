@@ -73,6 +73,18 @@ public final class ParquetWriter {
         }
     }
 
+    /** Writes one file with the rows of an attached one, whose fields have the same names as ours. */
+    DataFile convert(AttachedFileIO source, String location, long rows) {
+        try (LocalCopies attached = new LocalCopies(source);
+                LocalCopies local = new LocalCopies(io);
+                DuckDBConnection database = Sql.connectShared()) {
+            String path = attached.withFields(location, source.fields());
+            return save(database, local, "FROM " + attached.rowsAt(path, source.fields()), rows);
+        } catch (SQLException | IOException e) {
+            throw new StoreException("could not convert " + location, e);
+        }
+    }
+
     /**
      * Writes exactly one {@linkplain FileField#ofCached cached file}, even if it has no rows.
      *

@@ -2,12 +2,14 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.model.schema.ColumnType;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +76,37 @@ final class Sql {
                 .formatted(paths(paths), schema);
     }
 
+    /** As {@link #readParquet(List, List)}, but some times and timestamps are plain numbers of nanoseconds, which it cuts off. */
+    static String readParquet(String path, List<FileField> fields, Predicate<FileField> inNanos) {
+        if (fields.stream().noneMatch(inNanos)) {
+            return readParquet(List.of(path), fields);
+        }
+        List<FileField> stored = fields.stream()
+                .map(field -> inNanos.test(field)
+                        ? new FileField(field.id(), field.name(), ColumnType.of(ColumnType.Kind.LONG))
+                        : field)
+                .toList();
+        return "(SELECT %s FROM %s)"
+                .formatted(
+                        each(fields, field -> inNanos.test(field) ? fromNanos(field) : name(field)),
+                        readParquet(List.of(path), stored));
+    }
+
+    private static String fromNanos(FileField field) {
+        ColumnType.Kind kind = field.type().kind();
+        String fromMicros = kind == ColumnType.Kind.TIME
+                ? "TIME '00:00' + to_microseconds"
+                : kind == ColumnType.Kind.TIMESTAMPTZ ? "make_timestamptz" : "make_timestamp";
+        return "%s(%s // 1000) AS %s".formatted(fromMicros, name(field), name(field));
+    }
+
     static String copy(String query, List<FileField> fields, String path) {
-        String ids = each(fields, field -> name(field) + ": " + field.id());
+        String ids = each(fields, field -> nameInFiles(field) + ": " + field.id());
+        String named = "SELECT %s FROM (%s)"
+                .formatted(each(fields, field -> name(field) + " AS " + nameInFiles(field)), query);
         // Stock engines misread Bloom filters; see Misreadings.
         return "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd, USE_TMP_FILE false, WRITE_BLOOM_FILTER false, FIELD_IDS {%s})"
-                .formatted(query, literal(path), ids);
+                .formatted(named, literal(path), ids);
     }
 
     /** DuckDB takes each path as a pattern, so its wildcards are escaped. */
@@ -107,6 +135,10 @@ final class Sql {
 
     static String name(FileField field) {
         return '"' + field.name() + '"';
+    }
+
+    private static String nameInFiles(FileField field) {
+        return '"' + field.nameInFiles() + '"';
     }
 
     static <T> String each(List<T> items, Function<T, String> sql) {

@@ -1,0 +1,107 @@
+"""A catalog of one node, a pool and a front, on stores in a temporary directory. All tests of a process share them."""
+
+import atexit
+import functools
+import json
+import os
+import re
+import socket
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+import fedcat
+from pyiceberg.catalog import load_catalog
+from pyiceberg.catalog.sql import SqlCatalog
+
+FEDCAT = os.environ.get("FEDCAT", str(Path(__file__).resolve().parents[2] / "bin/fedcat"))
+PATIENCE_S = 240
+Row = dict[str, Any]
+
+
+def until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        try:
+            if condition():
+                return
+        except OSError:
+            pass
+        time.sleep(0.2)
+    raise TimeoutError(what)
+
+
+class Rig:
+    def __init__(self) -> None:
+        self._scratch = tempfile.TemporaryDirectory(prefix="fedcat-readers-")
+        self._children: list[subprocess.Popen[bytes]] = []
+        self.dir = Path(self._scratch.name)
+        self._env = {name: value for name, value in os.environ.items() if name not in ("FEDCAT_URL", "FEDCAT_SQL_URL")}
+        atexit.register(self._stop)
+        printed = self.run("cluster", "up", "--dir", self.dir / "cluster", "--nodes", "1", "--heap", "256m")
+        self._env.update(re.findall(r"^export (FEDCAT_URL)='?(.*?)'?$", printed, re.MULTILINE))
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            port = free.getsockname()[1]
+        for command in (["workers"], ["iceberg-rest", "--port", str(port)]):
+            self._children.append(subprocess.Popen([FEDCAT, *command], env=self._env, stdout=subprocess.DEVNULL))
+        self.url = f"http://127.0.0.1:{port}"
+        until(lambda: urllib.request.urlopen(self.url + "/v1/config").read(), "the front did not start")
+        self.catalog = fedcat.Client(self._env["FEDCAT_URL"], name="readers", timeout=60)
+        self.front = load_catalog("front", type="rest", uri=self.url)
+        self.plain_uri = f"sqlite:///{self.dir}/plain.db"
+        self.plain = SqlCatalog("plain", uri=self.plain_uri, warehouse=f"file://{self.dir}/plain")
+        self.plain.create_namespace("plain")
+
+    def attempt(self, *arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
+        command = [FEDCAT, *map(str, arguments)]
+        return subprocess.run(command, input=stdin, env=self._env, encoding="utf-8", capture_output=True, timeout=PATIENCE_S)
+
+    def run(self, *arguments: object, stdin: str = "") -> str:
+        done = self.attempt(*arguments, stdin=stdin)
+        assert done.returncode == 0, f"fedcat {arguments}: {done.stderr}"
+        return done.stdout
+
+    def create(self, name: str, columns: dict[str, str]) -> str:
+        """The first column is the key. No row moves until it is told to."""
+        lanes: dict[str, Row] = {"log": {"lanes": 2}, "rows": {"lanes": 2}, "files": {}}
+        self.run("table", "create", "--no-check", "-f", "-", stdin=json.dumps({
+            "table": f"t.{name}",
+            "columns": [{"name": column, "type": kind, "key": i == 0} for i, (column, kind) in enumerate(columns.items())],
+            "sources": [{"name": kind, "kind": kind, "location": f"{self.dir}/{name}/{kind}", **more} for kind, more in lanes.items()]}))
+        return f"t.{name}"
+
+    def ingest(self, table: str, rows: Iterable[Row]) -> None:
+        self.run("ingest", table, "--source", "log", stdin="".join(json.dumps(row) + "\n" for row in rows))
+
+    def alter(self, table: str, *edits: Row) -> None:
+        self._change(table, type="alter", edits=list(edits))
+
+    def move(self, table: str, source: str, to: str, leave_ms: int) -> None:
+        self._change(table, type="set_move_policy", source=source, move={"to": to, "leave": f"{leave_ms}ms", "every": "1s"})
+
+    def drain(self, table: str, source: str, to: str) -> None:
+        self.move(table, source, to, 0)
+        until(lambda: not any(self.catalog.cut(table).table.sources[source].lanes()), f"{source} did not drain")
+        self._change(table, type="set_move_policy", source=source)
+
+    def sql(self, query: str) -> list[Row]:
+        return [json.loads(line) for line in self.run("sql", "--json", query).split("\n") if line]
+
+    def _change(self, table: str, **change: object) -> None:
+        self.catalog.commit({"table": table, "schema_id": self.catalog.cut(table).table.schema_id, **change}).or_raise()
+
+    def _stop(self) -> None:
+        for child in self._children:
+            child.kill()
+            child.wait()
+        self.attempt("cluster", "down", "--dir", self.dir / "cluster")
+        self._scratch.cleanup()
+
+
+@functools.cache
+def shared() -> Rig:
+    return Rig()

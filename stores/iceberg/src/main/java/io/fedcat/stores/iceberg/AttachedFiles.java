@@ -1,0 +1,88 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileAccess;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.iceberg.parquet.AttachedFile;
+import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
+import io.fedcat.stores.iceberg.parquet.Copy;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.row.Projection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.iceberg.io.FileIO;
+
+/** Opens one store's files for its readers. It remembers how each attached one may be read, since a query asks as it plans. */
+final class AttachedFiles {
+    private record Question(String path, long bytes, Snapshot snapshot, List<FileField> fields) {}
+
+    private record Answer(FileAccess access, long heapBytes) implements ManifestCache.Sized {}
+
+    private record Parsed(Snapshot snapshot, Optional<ManifestListPointer> pointer) {}
+
+    private final FileIO io;
+    private final ManifestCache cache;
+
+    /** A pointer may be long, and all files of a scan have the same. */
+    private volatile Optional<Parsed> last = Optional.empty();
+
+    AttachedFiles(FileIO io, ManifestCache cache) {
+        this.io = io;
+        this.cache = cache;
+    }
+
+    /** What a reader of these columns must open their source's files with. */
+    FileIO ioFor(Projection columns) {
+        Snapshot attached = columns.attached();
+        return attached == null ? io : ioFor(attached, FileField.of(columns));
+    }
+
+    AttachedFileIO ioFor(Snapshot attached, List<FileField> fields) {
+        return new AttachedFileIO(
+                io, pointerOf(attached).map(ManifestListPointer::ids).orElse(Map.of()), fields);
+    }
+
+    /** The fields for which the snapshot's manifests have bounds that could hide rows. */
+    Set<Integer> unboundedIn(Snapshot attached) {
+        return pointerOf(attached).map(ManifestListPointer::unbounded).orElse(Set.of());
+    }
+
+    /** @param beforeReading is run if the file has to be opened */
+    FileAccess access(DataFile file, Projection columns, Runnable beforeReading) {
+        Snapshot attached = columns.attached();
+        if (attached == null) {
+            return FileAccess.DIRECT;
+        }
+        Question question = new Question(file.path(), file.bytes(), attached, FileField.of(columns));
+        Answer known = cache.find(question, Answer.class);
+        if (known != null) {
+            return known.access();
+        }
+        beforeReading.run();
+        AttachedFileIO opener = ioFor(attached, question.fields());
+        Answer answer = new Answer(
+                accessOf(opener.newInputFile(file.path(), file.bytes()), opener),
+                512L + file.path().length() + 32L * question.fields().size());
+        return cache.get(question, Answer.class, any -> true, none -> answer).access();
+    }
+
+    private static FileAccess accessOf(AttachedFile file, AttachedFileIO opener) {
+        if (file.footer().needsConversion()) {
+            return FileAccess.AS_ROWS;
+        }
+        return file.footer().differs()
+                ? new FileAccess.Mended(
+                        Copy.digestOf(opener.ids() + " " + opener.fields()).toString(), file.getLength())
+                : FileAccess.DIRECT;
+    }
+
+    private Optional<ManifestListPointer> pointerOf(Snapshot attached) {
+        Parsed parsed = last.filter(known -> known.snapshot().equals(attached))
+                .orElseGet(() -> new Parsed(attached, ManifestListPointer.parse(attached.metadata())));
+        last = Optional.of(parsed);
+        return parsed.pointer();
+    }
+}

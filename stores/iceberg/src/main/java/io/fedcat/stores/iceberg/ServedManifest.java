@@ -1,0 +1,167 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.schema.ColumnType.Kind;
+import io.fedcat.stores.error.NotExportableException;
+import io.fedcat.stores.iceberg.parquet.AttachedFile;
+import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
+import io.fedcat.stores.iceberg.parquet.ConvertedCopy;
+import io.fedcat.stores.iceberg.parquet.Copy;
+import io.fedcat.stores.iceberg.parquet.Copy.Stored;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.FooterCopy;
+import io.fedcat.stores.iceberg.parquet.ListedBounds;
+import io.fedcat.stores.iceberg.parquet.NaNs;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * What a snapshot lists in place of a manifest that it cannot list as it is. That is every attached one: PyIceberg remembers a manifest
+ * list's entries by their paths, and would write ours, which have no partitions, into the owner's next snapshot.
+ *
+ * @param copies of those of its files that stock engines would misread, by their locations in the manifest
+ * @param unbounded by the same, the fields for which it has bounds that could hide rows
+ */
+record ServedManifest(
+        Listing listing,
+        int files,
+        long rows,
+        List<FileField> fields,
+        SortedMap<String, Copy> copies,
+        SortedMap<String, Set<Integer>> unbounded) {
+
+    /**
+     * Empty if one of fedcat's own may be listed as it is.
+     *
+     * @param io for the fields that may be misread
+     */
+    static Optional<ServedManifest> ofOwn(
+            ExportedManifest entry, Listing listing, Layout layout, AttachedFileIO io, boolean forPolars) {
+        List<FileField> fields = io.fields();
+        Map<String, Copy> copies = new ConcurrentHashMap<>();
+        if (forPolars) {
+            listing.bareFiles(DataFile::location).parallelStream().forEach(location -> {
+                AttachedFile file = io.newInputFile(layout.resolve(location));
+                if (file.footer().hasTimeUnderItsName()) {
+                    copies.put(location, FooterCopy.of(io, file, Map.of()));
+                }
+            });
+        }
+        return copies.isEmpty() && (fields.isEmpty() || !hasMisreadBounds(listing, fields))
+                ? Optional.empty()
+                : Optional.of(new ServedManifest(
+                        listing, entry.files(), entry.rows(), fields, new TreeMap<>(copies), new TreeMap<>()));
+    }
+
+    /**
+     * Reads the footer of each file.
+     *
+     * @param ids the exported ids of the fields that have others in these files
+     * @throws NotExportableException if a file's own footer hides a NaN
+     */
+    static ServedManifest ofAttached(
+            ExportedManifest entry,
+            Listing listing,
+            Layout layout,
+            AttachedFileIO io,
+            Map<Integer, Integer> ids,
+            boolean forPolars) {
+        Map<String, Copy> copies = new ConcurrentHashMap<>();
+        Map<String, Set<Integer>> unbounded = new ConcurrentHashMap<>();
+        listing.wholeFiles().parallelStream().forEach(listed -> {
+            AttachedFile file = io.newInputFile(layout.resolve(listed.location()));
+            if (file.footer().needsConversion()) {
+                copies.put(listed.location(), ConvertedCopy.of(io, file, ids));
+            } else if (file.footer().differs()
+                    || (forPolars && file.footer().hasTimeUnderItsName())
+                    || file.footer().fieldIds().stream().anyMatch(ids::containsKey)) {
+                copies.put(listed.location(), FooterCopy.of(io, file, ids));
+            }
+            Set<Integer> fields = new HashSet<>(file.footer().unboundedIn(listed));
+            io.fields().stream()
+                    .filter(field -> hidesNaN(io, file, listed, field))
+                    .forEach(field -> fields.add(field.id()));
+            if (!fields.isEmpty()) {
+                unbounded.put(listed.location(), Set.copyOf(fields));
+            }
+        });
+        return new ServedManifest(
+                listing, entry.files(), entry.rows(), io.fields(), new TreeMap<>(copies), new TreeMap<>(unbounded));
+    }
+
+    private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {
+        return listing.files(file -> !ListedBounds.of(file.lowerBounds(), file.upperBounds(), fields)
+                        .equals(ListedBounds.of(file.lowerBounds(), file.upperBounds(), List.of())))
+                .contains(true);
+    }
+
+    /** @param stored where its {@link #copies} are, by their digests */
+    ManifestCopy listing(Map<UUID, Stored> stored) {
+        StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields);
+        copies.values().forEach(copy -> content.append(stored.get(copy.digest())));
+        return new ManifestCopy(
+                Copy.digestOf(content.toString()),
+                listing::schema,
+                () -> listing.wholeFiles().stream()
+                        .map(file -> served(file, stored))
+                        .toList());
+    }
+
+    ExportedManifest at(Stored stored) {
+        return new ExportedManifest(new LooseManifest(stored.path(), stored.bytes(), rows), files, rows);
+    }
+
+    /** Spark would skip such a row under {@code d > 1e9}. */
+    private static boolean hidesNaN(AttachedFileIO io, AttachedFile file, DataFile listed, FileField field) {
+        if (field.type().kind() != Kind.FLOAT && field.type().kind() != Kind.DOUBLE) {
+            return false;
+        }
+        NaNs found = NaNs.in(io, file, listed, field);
+        if (found == NaNs.HIDDEN_BY_FOOTER && !file.footer().needsConversion()) {
+            throw new NotExportableException(
+                    ("expected attached files that stock engines filter rightly; found %s, in which '%s' has a NaN that the"
+                                    + " footer's bounds leave out. Read this table with fedcat's plugins")
+                            .formatted(listed.location(), field.name()));
+        }
+        return found != NaNs.HARMLESS;
+    }
+
+    /** It says nothing about the fields that have new ids, so no engine skips a file by them. */
+    private DataFile served(DataFile file, Map<UUID, Stored> stored) {
+        ListedBounds bounds = ListedBounds.of(file.lowerBounds(), file.upperBounds(), fields);
+        Set<Integer> hiding = unbounded.getOrDefault(file.location(), Set.of());
+        bounds.lower().keySet().removeAll(hiding);
+        bounds.upper().keySet().removeAll(hiding);
+        Copy copy = copies.get(file.location());
+        Stored at = copy == null
+                ? new Stored(file.location(), file.fileSizeInBytes())
+                : Objects.requireNonNull(stored.get(copy.digest()));
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(at.path())
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(at.bytes())
+                .withSplitOffsets(copy instanceof ConvertedCopy ? null : file.splitOffsets())
+                .withMetrics(new Metrics(
+                        file.recordCount(),
+                        file.columnSizes(),
+                        file.valueCounts(),
+                        // Polars fails on a file that has no map at all.
+                        Objects.requireNonNullElse(file.nullValueCounts(), Map.of()),
+                        null,
+                        bounds.lower(),
+                        bounds.upper()))
+                .build();
+    }
+}

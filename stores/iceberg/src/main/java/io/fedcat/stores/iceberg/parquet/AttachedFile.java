@@ -1,0 +1,161 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.Conversion;
+import io.fedcat.stores.FileBytes;
+import io.fedcat.stores.error.MissingDataException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/**
+ * A file of an attached table as readers are shown it: its own pages, and then its {@link MendedFooter} if that differs. Whoever
+ * opens the file by its path would miss that footer, so {@link LocalCopies} then makes a copy.
+ */
+public final class AttachedFile implements InputFile {
+    private final InputFile original;
+    private final List<FileField> fields;
+    private final MendedFooter footer;
+    private final long footerStart;
+
+    /** What follows the pages. It is kept even if it is the file's own, since reading it again costs two requests on S3. */
+    private final byte[] tail;
+
+    /**
+     * Reads the footer.
+     *
+     * @param ids of the fields that have none in the file, by their names
+     * @param fields those that will be read
+     */
+    public AttachedFile(InputFile original, Map<String, Integer> ids, List<FileField> fields) {
+        this.original = original;
+        this.fields = fields;
+        try (CheckedFile file = CheckedFile.open(original)) {
+            ParquetFooter own = file.footer();
+            if (FooterCheck.contradictsItself(own)) {
+                throw FooterCheck.damaged(original.location());
+            }
+            this.footerStart = own.start();
+            this.footer = new MendedFooter(own.metadata(), ids, fields);
+            this.tail = footer.differs() ? ParquetFooter.encode(footer.metadata()) : own.tail();
+        } catch (IOException e) {
+            throw new MissingDataException("could not read the footer of " + original.location(), e);
+        }
+    }
+
+    private AttachedFile(AttachedFile file) throws IOException {
+        this.original = file.original;
+        this.fields = file.fields;
+        this.footer = file.footer;
+        this.footerStart = file.footerStart;
+        this.tail = ParquetFooter.encode(footer.metadata());
+    }
+
+    /** For an engine with a Parquet reader of its own. This object is of no more use afterwards. */
+    public FileBytes open() {
+        try {
+            if (!footer.needsConversion()) {
+                return CheckedFile.open(this);
+            }
+            Map<Integer, Conversion> conversions = footer.leaveConversionsToReader();
+            return CheckedFile.open(new AttachedFile(this)).needing(conversions);
+        } catch (IOException e) {
+            throw new MissingDataException("could not read the footer of " + location(), e);
+        }
+    }
+
+    public MendedFooter footer() {
+        return footer;
+    }
+
+    /** @throws MisfitFileException unless each of the fields reads as Iceberg's readers read it */
+    public AttachedFile requireReadable() {
+        for (FileField field : fields) {
+            String found = footer.misfits().get(field.id());
+            if (found != null) {
+                throw new MisfitFileException(
+                        ("expected the attached file %s to hold the column '%s' as a %s; found %s. Have the Iceberg table's owner"
+                                        + " rewrite the file or add a name mapping, and attach the table again with --replace")
+                                .formatted(location(), field.name(), field.type(), found));
+            }
+        }
+        return this;
+    }
+
+    static boolean isMended(InputFile file) {
+        return file instanceof AttachedFile attached && attached.footer.differs();
+    }
+
+    long footerStart() {
+        return footerStart;
+    }
+
+    @Override
+    public long getLength() {
+        return footerStart + tail.length;
+    }
+
+    @Override
+    public SeekableInputStream newStream() {
+        return new Stream(original.newStream());
+    }
+
+    @Override
+    public String location() {
+        return original.location();
+    }
+
+    @Override
+    public boolean exists() {
+        return original.exists();
+    }
+
+    private final class Stream extends SeekableInputStream {
+        private final SeekableInputStream pages;
+        private long position;
+
+        Stream(SeekableInputStream pages) {
+            this.pages = pages;
+        }
+
+        @Override
+        public long getPos() {
+            return position;
+        }
+
+        @Override
+        public void seek(long to) {
+            position = to;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int most) throws IOException {
+            int count;
+            if (position >= getLength()) {
+                return -1;
+            } else if (position >= footerStart) {
+                count = (int) Math.min(most, getLength() - position);
+                System.arraycopy(tail, (int) (position - footerStart), into, offset, count);
+            } else {
+                if (pages.getPos() != position) {
+                    pages.seek(position);
+                }
+                count = pages.read(into, offset, (int) Math.min(most, footerStart - position));
+            }
+            position += Math.max(0, count);
+            return count;
+        }
+
+        @Override
+        public void close() throws IOException {
+            pages.close();
+        }
+    }
+}
