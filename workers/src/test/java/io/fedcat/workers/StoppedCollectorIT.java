@@ -148,7 +148,11 @@ class StoppedCollectorIT {
                 assertThat(left.filter(Files::isRegularFile)).isEmpty();
             }
         }
-        assertThat(dir.resolve(LOG).resolve("holds")).isEmptyDirectory();
+        try (Stream<Path> notes = Files.list(dir.resolve(LOG).resolve("holds"))) {
+            assertThat(notes.map(note -> note.getFileName().toString().replaceFirst("-[-0-9a-f]{36}.json", "")))
+                    .as("the permit is the log's, and serves its next table")
+                    .containsExactlyInAnyOrder("takeover-question", "takeover-permit");
+        }
     }
 
     @Test
