@@ -31,9 +31,15 @@ final class FrameMark {
         return mark >> HASH_BITS;
     }
 
-    /** A record that is not there contradicts nothing: it may have been trimmed, and reading it fails anyway. */
+    /**
+     * A record that was trimmed or is damaged contradicts nothing. But a lane that ends before it does, also for a reader who stops
+     * earlier, since any of its records may be new.
+     */
     static boolean isContradicted(Lane lane, long mark) throws IOException {
-        long found = (mark & HASH_MASK) == 0 ? 0 : at(lane, endOf(mark));
-        return (found & HASH_MASK) != 0 && found != mark;
+        if ((mark & HASH_MASK) == 0) {
+            return false;
+        }
+        long found = at(lane, endOf(mark));
+        return (found & HASH_MASK) == 0 ? lane.end() < endOf(mark) : found != mark;
     }
 }

@@ -398,7 +398,10 @@ final class LocalLog implements LogStore {
     private void requireMark(int lane, long mark) {
         try {
             if (FrameMark.isContradicted(lane(lane), mark)) {
-                throw errors.truncated(lane, FrameMark.endOf(mark), "other records there");
+                long published = FrameMark.endOf(mark);
+                long end = lane(lane).end();
+                throw errors.truncated(
+                        lane, published, end < published ? "that it ends at " + end : "other records there");
             }
         } catch (IOException e) {
             throw new StoreException("could not check " + lane(lane), e);

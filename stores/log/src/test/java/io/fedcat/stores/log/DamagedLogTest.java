@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.LogStore;
@@ -191,6 +192,21 @@ class DamagedLogTest {
         assertThat(stale.append(0, ids(3, 4))).isEqualTo(4);
         assertThat(segment).isEmptyFile();
         assertThat(read(3, 4)).containsExactly(3L);
+    }
+
+    @Test
+    void aLaneThatWentBackGivesNoNewRecordForAPublishedOneThoughItIsStillShort() throws IOException {
+        byte[] older = Files.readAllBytes(segment);
+        open().append(0, ids(2, 5));
+        LaneBounds unpublished = new LaneBounds(LaneVector.zeros(1), LaneVector.zeros(1), LaneVector.EMPTY);
+        long mark = open().check(unpublished).revision().get(0);
+        Files.write(segment, older);
+        open().append(0, ids(7, 8));
+
+        assertThatThrownBy(() -> open().read(new LaneRange(0, 2, 3, mark), events.only("id"))
+                        .toList())
+                .isInstanceOf(MissingDataException.class)
+                .hasMessageContaining("found that it ends at 3, so the log was truncated");
     }
 
     private LogStore open() {
