@@ -44,6 +44,7 @@
     <module>harness/peers</module>
     <module>harness/lab</module>
     <module>harness/fuzz</module>
+    <module>harness/simulation</module>
   </modules>
 
   <properties>

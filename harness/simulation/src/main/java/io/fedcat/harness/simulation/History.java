@@ -1,0 +1,58 @@
+package io.fedcat.harness.simulation;
+
+import io.fedcat.harness.simulation.machine.Dice;
+import io.fedcat.harness.simulation.machine.Trace;
+import io.fedcat.harness.simulation.steps.Ending;
+import io.fedcat.harness.simulation.steps.Step;
+import io.fedcat.harness.simulation.world.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** Plays one seed in a directory. It runs inside the simulated class loader, so it takes and gives only the JDK's types. */
+public final class History implements BiFunction<Long, Path, List<Object>> {
+    private static final int STEPS = 80;
+
+    /** Gives what {@link Result#of} takes. */
+    @Override
+    public List<Object> apply(Long seed, Path dir) {
+        Trace trace = new Trace();
+        StringWriter failure = new StringWriter();
+        try (World world = new World(seed, dir, trace)) {
+            play(world);
+        } catch (RuntimeException | AssertionError e) {
+            e.printStackTrace(new PrintWriter(failure));
+        }
+        Map<String, Long> counts = trace.counts();
+        return List.of(trace.hash(), failure.toString(), trace.lines(), counts);
+    }
+
+    private static void play(World world) {
+        Dice dice = world.dice();
+        List<Step> steps = new ArrayList<>(Step.always());
+        Step.sometimes().stream().filter(step -> !dice.oneIn(3)).forEach(steps::add);
+        // Each history has a few favourites, which come three or more times as often.
+        for (Step favourite : dice.some(steps, 3)) {
+            steps.addAll(Collections.nCopies(dice.between(2, 4), favourite));
+        }
+        // Some histories let most work end before the next step, and others pile it up.
+        int haste = dice.oneOf(1, 2, 4);
+        world.found();
+        for (int number = 1; number <= STEPS; number++) {
+            Step step = dice.pick(steps.stream()
+                    .flatMap(each -> Collections.nCopies(each.weight(world), each).stream())
+                    .toList());
+            world.log("step %s: %s".formatted(number, step.getClass().getSimpleName()));
+            step.take(world);
+            world.machine().runTurns(dice.oneIn(haste) ? Integer.MAX_VALUE : dice.between(0, 6));
+            world.machine().endStep();
+            world.lookBack();
+        }
+        Ending.run(world, steps);
+    }
+}

@@ -1,0 +1,35 @@
+package io.fedcat.harness.simulation.steps;
+
+import io.fedcat.harness.simulation.world.World;
+import java.util.List;
+
+/** One kind of thing that happens to the table. A new way for rows to move or die joins the simulation as one of these. */
+public interface Step {
+    /** How often it is drawn, beside the others, as things stand. It is 0 while the step cannot be taken. */
+    int weight(World world);
+
+    /** Mostly it starts a process, which then runs in turns with those of later steps. */
+    void take(World world);
+
+    /** Checks what is left to check, once the faults have stopped and the stores are sound. */
+    default void end(World world) {}
+
+    /** Those that every history has. They are new for each, so a step may keep what it needs. */
+    static List<Step> always() {
+        return List.of(new Ingest(), new Move(), new Collect(), new Wait(), new Query());
+    }
+
+    /** Each history leaves some of these out, so that the others meet more often. */
+    static List<Step> sometimes() {
+        return List.of(
+                new IngestFile(),
+                new Produce(),
+                new Correct(),
+                new Fold(),
+                new Render(),
+                new ChangeSchema(),
+                new ReplaceLog(),
+                new StoreGoesBack(),
+                new BackUpAndRestore());
+    }
+}

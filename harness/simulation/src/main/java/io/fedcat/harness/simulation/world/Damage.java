@@ -1,0 +1,47 @@
+package io.fedcat.harness.simulation.world;
+
+/** Whether the stores may lack what the catalog says, because one of them or the catalog has gone back. Queries may then fail. */
+public final class Damage {
+    private boolean present;
+    private long mendedAtVersion;
+    private int times;
+    private int storesGoneBack;
+
+    public void catalogGoesBack() {
+        present = true;
+        times++;
+    }
+
+    public void storeGoesBack() {
+        present = true;
+        times++;
+        storesGoneBack++;
+    }
+
+    public int storesGoneBack() {
+        return storesGoneBack;
+    }
+
+    public void end(long version) {
+        present = false;
+        mendedAtVersion = version;
+    }
+
+    public boolean isPresent() {
+        return present;
+    }
+
+    /** Whether a cut of that version may be unreadable. */
+    public boolean concerns(long version) {
+        return present || version < mendedAtVersion;
+    }
+
+    /** A reading to give to {@link #hasBeenSince}. */
+    public int mark() {
+        return present ? times - 1 : times;
+    }
+
+    public boolean hasBeenSince(int mark) {
+        return times > mark;
+    }
+}

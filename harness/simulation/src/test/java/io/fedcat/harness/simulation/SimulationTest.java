@@ -1,0 +1,61 @@
+package io.fedcat.harness.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.local.Jvm;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    /** They take about a minute. */
+    private static final int SEEDS = 30;
+
+    private static final long REPLAYED = 6;
+
+    @Test
+    void theFirstSeedsPassAndReachEveryKindOfFault() {
+        Map<String, Long> counts = new TreeMap<>();
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            Result result = Simulator.play(seed);
+            assertThat(result.failure())
+                    .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
+                    .isEmpty();
+            result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
+        }
+        assertThat(counts)
+                .containsKeys(
+                        "CRASH",
+                        "FREEZE",
+                        "STALL",
+                        "STORE_FAILURE",
+                        "LOST_MESSAGE",
+                        "stores gone back",
+                        "restores that passed",
+                        "salvages",
+                        "later rows sought",
+                        "discards");
+    }
+
+    /** There each seed comes after others than here, and the JDK orders its sets in another way. */
+    @Test
+    void seedsReplayExactlyInAnotherJvm() throws IOException {
+        Process other = new ProcessBuilder(Jvm.command(
+                        List.of("-XX:TieredStopAtLevel=1"),
+                        SimulateCommand.class,
+                        "--keep-going",
+                        "--seeds=" + REPLAYED))
+                .redirectErrorStream(true)
+                .start();
+        String printed = new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        for (long seed = REPLAYED; seed >= 1; seed--) {
+            assertThat(printed)
+                    .contains("seed %s, hash %016x:"
+                            .formatted(seed, Simulator.play(seed).hash()));
+        }
+    }
+}
