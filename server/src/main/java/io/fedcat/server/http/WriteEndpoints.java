@@ -190,8 +190,9 @@ final class WriteEndpoints {
         whileSenderWaits(exchange, authorization)
                 .map(listed -> named != null ? named : listed)
                 .onFailure(exchange::fail)
-                .onSuccess(index ->
-                        exchange.jsonLater(forwarder().change(change.unlessChangedSince(index), authorization), loop));
+                // This node may have stopped serving meanwhile, and a client waits minutes for this answer.
+                .onSuccess(index -> exchange.handleWith(same ->
+                        same.jsonLater(forwarder().change(change.unlessChangedSince(index), authorization), loop)));
     }
 
     /** A request may have lain in the socket of a frozen node. If its sender has hung up, that shows by the time of the listing. */
