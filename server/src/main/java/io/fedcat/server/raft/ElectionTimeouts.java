@@ -27,6 +27,10 @@ final class ElectionTimeouts {
         pausesMs = allowForPausesMs;
     }
 
+    boolean trustsLeader() {
+        return trusted;
+    }
+
     /** Until a follower stands or helps another to, and until a leader gives up a hand-over. */
     long followerMs() {
         return electionMs() + (trusted ? GRACE_MS : 0);

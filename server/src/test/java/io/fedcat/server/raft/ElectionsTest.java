@@ -10,8 +10,6 @@ import com.google.protobuf.Message;
 import io.fedcat.server.storage.Generations;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -21,9 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The library's timers defer to the failure detector. That must not slow the elections that are needed. */
 class ElectionsTest {
-    /** An election timeout and the grace for a trusted leader. Nothing sooner can have waited for that grace. */
-    private static final Duration WITH_GRACE = Duration.ofSeconds(3);
-
     @TempDir
     Path directory;
 
@@ -34,37 +29,38 @@ class ElectionsTest {
             Voter leader = electAndWatch(group);
             long term = leader.disk.term();
 
-            Instant began = Instant.now();
+            // Without pre-votes the library's timers elect nobody, so only the detector can.
             group.voters.forEach(voter -> voter.tap =
-                    (request, deliver) -> request instanceof AppendEntriesRequest append && append.getTerm() == term
+                    (request, deliver) -> (request instanceof AppendEntriesRequest append && append.getTerm() == term)
+                                    || (request instanceof RequestVoteRequest vote && vote.getPreVote())
                             ? new CompletableFuture<>()
                             : deliver.get());
 
             eventually("a new leader", () -> followers(group, leader).stream().anyMatch(Voter::leads));
-            assertThat(Duration.between(began, Instant.now())).isLessThan(WITH_GRACE);
         }
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void aSplitVoteCostsOneElectionTimeout(int size) throws IOException {
+    void aSplitVoteIsTriedAgainWithoutTheGraceForATrustedLeader(int size) throws IOException {
         try (Group group = new Group(directory, size, 1000)) {
             Voter leader = electAndWatch(group);
-            long split = leader.disk.term() + 1;
+            long term = leader.disk.term();
             List<Voter> followers = followers(group, leader);
             // Nobody hears of a rival before it has voted for itself.
-            group.voters.forEach(voter -> voter.tap =
-                    (request, deliver) -> request instanceof RequestVoteRequest vote && vote.getTerm() == split
-                            ? Voter.lost()
-                            : deliver.get());
+            group.voters.forEach(voter -> voter.tap = (request, deliver) -> Voter.lost());
+            followers.forEach(voter -> voter.candidacy.stand(term));
+            eventually(
+                    "each has stood, and trusts nobody",
+                    () -> followers.stream()
+                            .allMatch(voter -> voter.disk.term() > term
+                                    && !voter.raft.timeouts().trustsLeader()));
 
-            Instant began = Instant.now();
-            followers.forEach(voter -> voter.candidacy.stand(split - 1));
+            group.voters.forEach(voter -> voter.tap = Voter.Tap.NONE);
 
             eventually(
                     "a leader of a later term",
-                    () -> group.voters.stream().anyMatch(voter -> voter.leads() && voter.disk.term() > split));
-            assertThat(Duration.between(began, Instant.now())).isLessThan(WITH_GRACE);
+                    () -> group.voters.stream().anyMatch(voter -> voter.leads() && voter.disk.term() > term + 1));
         }
     }
 
@@ -102,7 +98,7 @@ class ElectionsTest {
         eventually(
                 "the followers trust it",
                 () -> followers(group, leader).stream()
-                        .allMatch(voter -> voter.raft.timeouts().followerMs() >= WITH_GRACE.toMillis()));
+                        .allMatch(voter -> voter.raft.timeouts().trustsLeader()));
         return leader;
     }
 
