@@ -80,7 +80,7 @@ final class FrontLoad implements AutoCloseable {
         long least = cuts.newest().changedAt();
         open.register();
         load().onComplete((snapshot, failure) -> {
-            logbook.note(LOAD_TABLE, atMs, Crew.since(dueNanos));
+            logbook.note(LOAD_TABLE, new Logbook.Sample(atMs, Crew.since(dueNanos), failure != null));
             if (failure == null) {
                 check(snapshot, least);
             } else {

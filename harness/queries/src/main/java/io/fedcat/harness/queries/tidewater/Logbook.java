@@ -14,8 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Logbook {
     private static final int MAX_REASON = 200;
 
-    /** @param atMs when the work was due */
-    record Sample(long atMs, Duration took) {}
+    /**
+     * @param atMs when the work was due
+     * @param took until its answer, or its failure
+     */
+    record Sample(long atMs, Duration took, boolean failed) {}
 
     /** A span of the run, in its timetable's milliseconds. */
     record Window(long fromMs, long toMs) {
@@ -34,7 +37,11 @@ final class Logbook {
     private final AtomicLong checked = new AtomicLong();
 
     void note(String work, long atMs, Duration took) {
-        samples.computeIfAbsent(work, unused -> new ConcurrentLinkedQueue<>()).add(new Sample(atMs, took));
+        note(work, new Sample(atMs, took, false));
+    }
+
+    void note(String work, Sample sample) {
+        samples.computeIfAbsent(work, unused -> new ConcurrentLinkedQueue<>()).add(sample);
     }
 
     /** Failures that differ only in their numbers count as one kind. */

@@ -122,7 +122,7 @@ final class Scorecard {
 
     private Stream<Logbook.Sample> slowerThan(Duration limit, String work, Window window) {
         return logbook.samples(work, window).stream()
-                .filter(sample -> sample.took().compareTo(limit) > 0);
+                .filter(sample -> sample.failed() || sample.took().compareTo(limit) > 0);
     }
 
     /** Only queries that ended within the window count. */
@@ -137,7 +137,13 @@ final class Scorecard {
     }
 
     private void add(String work, Window window, UnaryOperator<Figure> target) {
-        figure(work, window).map(target).ifPresent(figures::add);
+        long failed = logbook.samples(work, window).stream()
+                .filter(Logbook.Sample::failed)
+                .count();
+        figure(work, window)
+                .map(figure ->
+                        failed == 0 ? target.apply(figure) : figure.withTarget("no failure; found " + failed, false))
+                .ifPresent(figures::add);
     }
 
     private Optional<Figure> figure(String work, Window window) {
