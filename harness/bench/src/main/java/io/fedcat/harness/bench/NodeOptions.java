@@ -41,6 +41,13 @@ final class NodeOptions {
                     "Start fedcat's nodes with TLS, and give the clients an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
     boolean secured;
 
+    // It shows what automatic backups cost. It is off because the systems that fedcat is compared with take none.
+    // Turn it on to size a cluster that has a backup_dir. See journal/decisions/automatic-backups.md.
+    @Option(
+            names = "--backups",
+            description = "Have fedcat's voters take backups, into one directory beside their disks.")
+    boolean backups;
+
     @Option(
             names = "--node-cores",
             paramLabel = "N",
@@ -101,6 +108,7 @@ final class NodeOptions {
                 Stream.concat(Stream.of("-Xmx5g"), jvmOptions.stream()).toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
                 secured,
+                backups,
                 tuning);
     }
 }

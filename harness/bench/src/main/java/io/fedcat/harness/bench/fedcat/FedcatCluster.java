@@ -40,6 +40,9 @@ final class FedcatCluster implements Cluster {
         if (!plan.tuning().threadPinning()) {
             builder.jvmFlags("-Dfedcat.placement=off");
         }
+        if (plan.backups()) {
+            builder.backupDir(plan.dir().resolve("backups"));
+        }
         if (plan.secured()) {
             // One principal stands for all the clients of a fleet.
             builder.secured(settings -> settings.withLimits(1 << 20, 1 << 20, 1 << 20));

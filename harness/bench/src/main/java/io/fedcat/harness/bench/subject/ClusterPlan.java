@@ -11,6 +11,7 @@ import java.util.List;
  * @param jvmOptions for the nodes that are JVMs
  * @param cuttableLinks whether nodes will be isolated. That takes proxies between them, which cost time.
  * @param secured whether clients and nodes use TLS and credentials
+ * @param backups whether the nodes back themselves up
  */
 public record ClusterPlan(
         Path dir,
@@ -19,6 +20,7 @@ public record ClusterPlan(
         List<String> jvmOptions,
         boolean cuttableLinks,
         boolean secured,
+        boolean backups,
         Tuning tuning) {
     public int nodes() {
         return prefixes.size();

@@ -38,6 +38,7 @@ final class Desk {
 
     /** What writers that race each other, or lose their claims, can rightly be told. */
     private static final Set<ErrorCode> FAIR_REFUSALS = EnumSet.of(
+            ErrorCode.NOTICE_NEEDED,
             ErrorCode.CLAIM_ENDED,
             ErrorCode.SCHEMA_CHANGED,
             ErrorCode.RANGE_CORRECTED,

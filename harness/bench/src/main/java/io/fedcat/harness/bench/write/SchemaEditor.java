@@ -9,6 +9,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class SchemaEditor {
     private final Queue<Pending> waiting = new ArrayDeque<>(1);
     private final boolean uniqueField;
     private @Nullable String lastFreed;
+
+    /** Set once a catalog that has backups asks for a notice. The stores are imaginary, so there is none to write. */
+    private boolean noticed;
 
     SchemaEditor(Desk desk, boolean uniqueField) {
         this.desk = desk;
@@ -44,8 +48,9 @@ final class SchemaEditor {
             SchemaEdit edit = editOf(waiting.element().op, table.schema());
             desk.commit(
                     waiting.element().timer,
-                    new Alter(table.name(), table.schema().id(), List.of(edit)),
+                    new Alter(table.name(), table.schema().id(), List.of(edit), noticed),
                     refusal -> {
+                        noticed |= refusal.equals(Optional.of(ErrorCode.NOTICE_NEEDED));
                         if (refusal.isEmpty() && !(edit instanceof SchemaEdit.Add)) {
                             lastFreed = edit.column();
                         }
