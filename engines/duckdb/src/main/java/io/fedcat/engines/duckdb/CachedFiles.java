@@ -31,7 +31,8 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                 .limit(MAX_PARTS);
         Map<Split.OfCache, LocalFile> files = new ConcurrentHashMap<>();
         Stream.concat(parts, cached.stream().filter(Split.OfCache::whole)).limit(max).toList().parallelStream()
-                .forEach(split -> LocalFile.copied(scan.fileOf(split), database)
+                .forEach(split -> scan.fileOf(split)
+                        .flatMap(file -> LocalFile.copied(file, database))
                         .filter(file -> isSound(file, stores, scan))
                         .ifPresent(file -> files.put(split, file)));
         return new CachedFiles(files);

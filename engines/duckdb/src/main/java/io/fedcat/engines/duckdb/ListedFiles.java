@@ -31,7 +31,10 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
         try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
             List<Split.OfFile> seen =
                     splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
-            List<Split.OfFile> first = seen.stream().limit(most).toList();
+            List<Split.OfFile> first = seen.stream()
+                    .limit(most)
+                    .flatMap(split -> scan.fileOf(split).stream())
+                    .toList();
             List<FileAccess> access = (source.showsAttachedTable() ? first.parallelStream() : first.stream())
                     .map(split -> scan.access(stores, split))
                     .toList();

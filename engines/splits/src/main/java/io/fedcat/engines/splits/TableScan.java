@@ -23,6 +23,7 @@ import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,23 +132,24 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     }
 
     /**
-     * For an engine with a Parquet reader of its own. It gives a cached split as an ordinary file, if all of the file is wanted and
-     * the scan's columns pass their checksums. Any other split comes back as it is.
+     * The file that has a split's rows, if an engine may decode it by itself, which is many times as fast as {@link #batches}.
+     * Every engine asks here. A cached file is named as one of the table's own file store, and may have rows that the split does
+     * not want.
      */
-    public Split asFileIfPossible(Stores stores, Split split) {
-        if (split instanceof Split.OfCache cached && cached.whole()) {
-            Split.OfFile file = fileOf(cached);
-            try {
-                stores.cache(table).fetch(() -> check(stores, file));
-                return file;
-            } catch (StoreException goneOrDamaged) {
-                return split;
-            }
+    public Optional<Split.OfFile> fileOf(Split split) {
+        if (split instanceof Split.OfCache cached) {
+            return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
         }
-        return split;
+        return split instanceof Split.OfFile file ? Optional.of(file) : Optional.empty();
     }
 
-    /** The rows of a split. Every engine and every reader of a table comes through here, or through {@link #open}. */
+    /** As {@link #fileOf}, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */
+    public Optional<Split.OfFile> wholeFileOf(Stores stores, Split split) {
+        return fileOf(split)
+                .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)));
+    }
+
+    /** The rows of a split. Whatever an engine does not decode {@linkplain #fileOf by itself} comes through here. */
     public BatchReader batches(Stores stores, Split split) {
         return stored(stores, split);
     }
@@ -203,15 +205,19 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         stores.files(table, source).copy(split.file(), Projection.of(table, source, columns), into);
     }
 
-    /** All of a cached file as a file of the table's own file store, including any rows that the split does not want. */
-    public Split.OfFile fileOf(Split.OfCache split) {
-        return new Split.OfFile(cacheHome().name(), split.file());
-    }
-
     /** The rows of every split in turn, for a caller that needs no engine. */
     public RowReader rows(Stores stores) {
         try (Stream<Split> splits = splits(stores)) {
             return RowReader.concat(splits.toList(), split -> read(stores, split));
+        }
+    }
+
+    private boolean isSound(Stores stores, Split.OfFile cached) {
+        try {
+            stores.cache(table).fetch(() -> check(stores, cached));
+            return true;
+        } catch (StoreException goneOrDamaged) {
+            return false;
         }
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.read.InputPartition;
@@ -82,10 +83,10 @@ public final class TaskReaders implements PartitionReaderFactory {
             while (batch == null && waiting.hasNext()) {
                 close();
                 Task.Slice slice = waiting.next();
-                Split split = scan.asFileIfPossible(stores, slice.split());
-                open = split instanceof Split.OfFile file
-                        ? FileBatches.open(stores, scan, file, slice)
-                        : new LaneBatches(scan.columns(), scan.batches(stores, split));
+                Optional<Split.OfFile> file = scan.wholeFileOf(stores, slice.split());
+                open = file.isPresent()
+                        ? FileBatches.open(stores, scan, file.get(), slice)
+                        : new LaneBatches(scan.columns(), scan.batches(stores, slice.split()));
                 batch = open.next();
             }
             return batch != null;

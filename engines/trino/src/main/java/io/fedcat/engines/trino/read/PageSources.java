@@ -1,7 +1,6 @@
 package io.fedcat.engines.trino.read;
 
 import io.fedcat.engines.splits.Filter;
-import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.trino.handles.ColumnRef;
 import io.fedcat.engines.trino.handles.Failures;
@@ -46,10 +45,10 @@ public record PageSources(Stores stores, boolean allowsNegativeZero) implements 
                         .toList(),
                 Filter.ANY_ROW);
         SplitHandle slice = (SplitHandle) split;
-        ConnectorPageSource pages = Failures.coded(() -> scan.asFileIfPossible(stores, slice.split())
-                        instanceof Split.OfFile file
-                ? FilePages.open(new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory)
-                : new LanePages(scan.columns(), scan.batches(stores, slice.split()), memory));
+        ConnectorPageSource pages = Failures.coded(() -> scan.wholeFileOf(stores, slice.split())
+                .<ConnectorPageSource>map(file -> FilePages.open(
+                        new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory))
+                .orElseGet(() -> new LanePages(scan.columns(), scan.batches(stores, slice.split()), memory)));
         return allowsNegativeZero ? pages : new NegativeZeroGuard(pages, scan.columns());
     }
 }
