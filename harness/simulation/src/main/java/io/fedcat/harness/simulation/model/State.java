@@ -3,8 +3,8 @@ package io.fedcat.harness.simulation.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -20,9 +20,9 @@ import java.util.TreeSet;
 public record State(
         List<Column> columns,
         SortedMap<Long, Map<Integer, Object>> rows,
-        SortedSet<Long> shown,
-        SortedSet<String> statuses,
-        SortedSet<Long> doubtful) {
+        NavigableSet<Long> shown,
+        NavigableSet<String> statuses,
+        NavigableSet<Long> doubtful) {
 
     static State empty() {
         return new State(new ArrayList<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
