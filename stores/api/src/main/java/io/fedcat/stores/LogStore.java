@@ -160,6 +160,16 @@ public interface LogStore extends LaneStore {
         return check(published);
     }
 
+    /**
+     * As {@link #checkGrownLanes} for some lanes, with their new records. A remote log may do both in one request, and may then
+     * stop short of a lane's end. It does not tell of lanes that the log has gained.
+     *
+     * @param mostBytes about how much of the heap the records may take
+     */
+    default LogTail tail(LaneBounds published, List<Integer> lanes, long mostBytes) {
+        return LogTail.of(this, published, lanes);
+    }
+
     /** @param published goes into the table's hold, so that other tables' collectors can tell if the log was truncated since */
     long collect(Retention retention, LaneBounds published);
 
