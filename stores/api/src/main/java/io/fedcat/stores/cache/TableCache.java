@@ -9,18 +9,14 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +36,7 @@ public final class TableCache {
     private static final Duration PATIENCE_FOR_INDEX = Duration.ofSeconds(5);
     private static final Duration PATIENCE_FOR_FILE = Duration.ofSeconds(10);
 
-    private static final Executor UPKEEP = Executors.newCachedThreadPool(task -> {
+    static final Executor UPKEEP = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "cache-upkeep");
         thread.setDaemon(true);
         return thread;
@@ -57,14 +53,11 @@ public final class TableCache {
     public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more) {}
 
     private final Stores stores;
-    private final LongSupplier nanoClock;
+    private final WholeFiles wholeFiles;
     private final CacheRequests requests = new CacheRequests(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
-    private final Scrubber scrubberOfCovers = Scrubber.quick();
     private volatile Index lastRead = Index.NONE;
     private @Nullable KnownChunks known;
-    private CompletableFuture<Void> merging = CompletableFuture.completedFuture(null);
-    private CompletableFuture<Void> checking = CompletableFuture.completedFuture(null);
 
     public TableCache(Stores stores) {
         this(stores, System::nanoTime);
@@ -73,7 +66,7 @@ public final class TableCache {
     /** @param nanoClock tells how long a rendering took */
     public TableCache(Stores stores, LongSupplier nanoClock) {
         this.stores = stores;
-        this.nanoClock = nanoClock;
+        this.wholeFiles = new WholeFiles(this, stores, nanoClock);
     }
 
     /** The file store beside which the cache is kept, and whose field ids it uses: the first that fedcat may write to. */
@@ -123,32 +116,12 @@ public final class TableCache {
      * @throws StoreException if rows cannot be read or do not fit the schema, or the table has no file store of its own
      */
     public Cover complete(Table table) {
-        return complete(table, Rendering.Purpose.CALLER);
+        return wholeFiles.complete(table, Rendering.Purpose.CALLER);
     }
 
     /** As {@link #complete}, but rows that do not fit the schema are left as gaps. After a few in one lane, so is the rest of it. */
     public Cover completeButForMisfits(Table table) {
-        return complete(table, Rendering.Purpose.TOLERANT_CALLER);
-    }
-
-    private synchronized Cover complete(Table table, Rendering.Purpose purpose) {
-        if (!hasLaneRows(table)) {
-            return new Cover(List.of(), List.of());
-        }
-        KnownChunks chunks = known(table);
-        while (true) {
-            long began = nanoClock.getAsLong();
-            List<SourceCover> covers = new Rendering(stores, table, chunks, purpose)
-                    .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
-            List<Chunk> used = covers.stream().flatMap(SourceCover::chunks).toList();
-            chunks.settle(table.changedAt(), used, false);
-            // After a pause, or a very long rendering, the collector may have taken the first files, which no index had
-            // listed.
-            if (nanoClock.getAsLong() - began < KnownChunks.LEASE.toNanos() || chunks.areAllPresent(used)) {
-                startUpkeep(table, chunks, covers);
-                return SourceCover.join(covers);
-            }
-        }
+        return wholeFiles.complete(table, Rendering.Purpose.TOLERANT_CALLER);
     }
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
@@ -169,11 +142,7 @@ public final class TableCache {
 
     /** Waits for the work in the background, so that nothing is written once the stores are closed. */
     public void awaitUpkeep() {
-        CompletableFuture<?> running;
-        synchronized (this) {
-            running = CompletableFuture.allOf(merging, checking);
-        }
-        running.join();
+        wholeFiles.awaitUpkeep();
     }
 
     private Index readNewestIndex(Table table) {
@@ -182,68 +151,8 @@ public final class TableCache {
         return index;
     }
 
-    /** Another writer's files end at other positions than ours, so taking them in costs copies. That pays only if much is missing. */
-    private List<SourceCover> chooseToComplete(Table table, KnownChunks chunks) {
-        chunks.expire();
-        if (!chunks.all().isEmpty()) {
-            chunks.dropMissingFiles();
-            scrub(table, chunks, scrubberOfCovers);
-            List<SourceCover> own = choose(table, chunks.all());
-            if (own.stream()
-                            .mapToLong(cover -> LaneRanges.positions(cover.gaps()))
-                            .sum()
-                    <= RenderPlan.MAX_POSITIONS) {
-                return own;
-            }
-        }
-        chunks.reload();
-        chunks.dropMissingFiles();
-        scrub(table, chunks, scrubberOfCovers);
-        return choose(table, chunks.all());
-    }
-
-    /** Merges small files, and looks for missing ones, on other threads. Later covers use the results. */
-    private void startUpkeep(Table table, KnownChunks chunks, List<SourceCover> covers) {
-        CacheDirectory directory = directory(table);
-        if (merging.isDone()) {
-            KnownChunks merged = new KnownChunks(directory);
-            merging = inBackground(table, () -> {
-                List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP)
-                        .run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
-                Set<String> replaced = fileNames(covers);
-                replaced.removeAll(fileNames(after));
-                synchronized (this) {
-                    chunks.adopt(merged, replaced);
-                }
-            });
-        }
-        if (checking.isDone() && chunks.isFileCheckDueSoon()) {
-            List<Chunk> all = chunks.all();
-            checking = inBackground(table, () -> {
-                KnownChunks.FileCheck check = KnownChunks.FileCheck.of(directory, all);
-                synchronized (this) {
-                    chunks.dropMissingFiles(check);
-                }
-            });
-        }
-    }
-
-    private static Set<String> fileNames(List<SourceCover> covers) {
-        return covers.stream()
-                .flatMap(cover -> cover.uses().stream())
-                .map(use -> use.chunk().file().name())
-                .collect(Collectors.toCollection(HashSet::new));
-    }
-
-    private static CompletableFuture<Void> inBackground(Table table, Runnable work) {
-        return CompletableFuture.runAsync(work, UPKEEP).exceptionally(failure -> {
-            LOG.log(System.Logger.Level.WARNING, "Could not tidy the cache of " + table.name(), failure);
-            return null;
-        });
-    }
-
     /** Until a damaged file is replaced, fedcat's queries read around it, and those of other engines fail. */
-    private void scrub(Table table, KnownChunks chunks, Scrubber scrubber) {
+    void scrub(Table table, KnownChunks chunks, Scrubber scrubber) {
         Source home = requireHome(table);
         scrubber.findDamaged(
                         chunks.all().stream().map(Chunk::file).toList(),
@@ -254,7 +163,7 @@ public final class TableCache {
                 .forEach(file -> chunks.discard(file.name()));
     }
 
-    private List<SourceCover> choose(Table table, List<Chunk> chunks) {
+    List<SourceCover> choose(Table table, List<Chunk> chunks) {
         return laneSources(table)
                 .map(source -> SourceCover.choose(stores, table, source, requireHome(table), chunks))
                 .toList();
@@ -267,7 +176,7 @@ public final class TableCache {
         return known;
     }
 
-    private CacheDirectory directory(Table table) {
+    CacheDirectory directory(Table table) {
         return stores.files(table, requireHome(table)).cache();
     }
 
@@ -278,7 +187,7 @@ public final class TableCache {
                                 .formatted(table.name())));
     }
 
-    private static boolean hasLaneRows(Table table) {
+    static boolean hasLaneRows(Table table) {
         return laneSources(table)
                 .anyMatch(
                         source -> !source.lanes().start().equals(source.lanes().end()));
