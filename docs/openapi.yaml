@@ -936,8 +936,8 @@ components:
     SourceKind: {type: string, enum: [log, rows, files]}
     ClaimKind:
       type: string
-      enum: [write, move, pool]
-      description: "`write`: publish, correct, take rows in, or fold. `move`: seal and hand off."
+      enum: [write, move, pool, edit]
+      description: "`write`: publish, correct, take rows in, or fold. `move`: seal and hand off. `edit`: edit rows; it is taken on the table's first own file store."
     ColumnType:
       type: string
       pattern: '^(boolean|int|long|float|double|date|time|timestamp|timestamptz|string|uuid|binary|decimal\(\s*\d+\s*,\s*\d+\s*\))$'
@@ -1079,6 +1079,24 @@ components:
         type: {const: files}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         manifests: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Manifest"}}
+        edits: {$ref: "#/components/schemas/Edits"}
+    Edits:
+      description: |
+        Only a table's first own file store has them, and only clients of format level 12 are shown such a table. A reader must
+        leave out, from every source, the rows whose origins are in the dead files.
+      type: object
+      required: [count]
+      properties:
+        count: {$ref: "#/components/schemas/Number", description: "The edits so far, but for those of a screening publisher."}
+        reset_at: {$ref: "#/components/schemas/Number", description: The count after the last edit with `reset`.}
+        written: {$ref: "#/components/schemas/Number", description: "The rows that edits have added. Their origins are the positions below this in lane 0 of `fedcat-sql`."}
+        dead: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/DeadFile"}}
+    DeadFile:
+      type: object
+      required: [path, origins]
+      properties:
+        path: {$ref: "#/components/schemas/Text", description: "Relative to the table's own directory. Its file name must start with `t<token>-`."}
+        origins: {$ref: "#/components/schemas/Number", description: How many it holds. No origin is in two files of a cut.}
     Snapshot:
       type: object
       required: [id, metadata, schema_id]
@@ -1113,6 +1131,7 @@ components:
         - $ref: "#/components/schemas/Seal"
         - $ref: "#/components/schemas/HandOff"
         - $ref: "#/components/schemas/Fold"
+        - $ref: "#/components/schemas/Edit"
         - $ref: "#/components/schemas/Alter"
         - $ref: "#/components/schemas/CreateTable"
         - $ref: "#/components/schemas/DropTable"
@@ -1159,6 +1178,7 @@ components:
         revision: {$ref: "#/components/schemas/Number", description: The lane's current revision.}
         positions: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Number"}}
         deleted: {$ref: "#/components/schemas/Number", description: "How many of those rows it deletes. If it is left out, `fedcat verify` allows for all."}
+        edits_before: {$ref: "#/components/schemas/Number", description: "The table's current count of edits. While another holder has the edit claim, a correction is refused (`claim_held`)."}
     Seal:
       description: Stops corrections below `to` in one row-store lane, for as long as its move claim lasts.
       type: object
@@ -1224,6 +1244,24 @@ components:
         manifests: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Text"}}
         snapshot_id: {$ref: "#/components/schemas/SnapshotId"}
         metadata: {$ref: "#/components/schemas/Text", description: "Its file name must start with `t<token>-`."}
+    Edit:
+      description: Kills origins and lists a manifest of new rows. It needs the edit claim, the privilege `edit` and format level 12.
+      type: object
+      required: [type, table, source, token, schema_id]
+      properties:
+        type: {const: edit}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier", description: The table's first own file store.}
+        token: {$ref: "#/components/schemas/Token"}
+        schema_id: {$ref: "#/components/schemas/SchemaId", description: "Under which the rows were read and written. It must be the current one."}
+        edits_before: {$ref: "#/components/schemas/Number", description: The table's current count of edits.}
+        read_at: {$ref: "#/components/schemas/Number", description: "The version at which rows were read from a log or a row store, if any were. A later correction refuses the edit (`range_corrected`)."}
+        absorbs: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/Text"}, description: "Listed dead files that leave the list, because `dead` holds their origins too."}
+        dead: {$ref: "#/components/schemas/DeadFile"}
+        manifest: {$ref: "#/components/schemas/Text", description: "As a hand-off's. Its rows have the origins from `written` on."}
+        rows: {$ref: "#/components/schemas/Number", description: Those of the manifest.}
+        reset: {type: boolean, description: "Lets `dead` hold fewer origins than it absorbs, so that rows may return."}
+        screened: {$ref: "#/components/schemas/Identifier", description: "A log that the change before this one publishes to, under the same token. The edit kills only positions of that publish, and needs no edit claim."}
     Alter:
       description: Changes the schema and every mapping together.
       type: object
@@ -1650,6 +1688,7 @@ components:
         fields: {type: array, items: {type: string}}
         snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
         manifests: {type: array, items: {type: string}}
+        dead_files: {type: array, items: {type: string}}
         attached_at: {$ref: "#/components/schemas/LaneVector", description: "Where each lane of a log that the table has now was attached. The records below were never the table's."}
 
     # ---- Listing and history
@@ -1865,7 +1904,7 @@ components:
       required: [to, privilege, scope]
       properties:
         to: {$ref: "#/components/schemas/Text", description: "A principal, or `group:` and a group of the OIDC provider."}
-        privilege: {type: string, enum: [read, write, alter, monitor, admin, pool]}
+        privilege: {type: string, enum: [read, write, alter, monitor, admin, pool, edit]}
         scope: {type: string, description: "`*`, a namespace or a table. For `monitor`, always `*`."}
     AccessList:
       type: object

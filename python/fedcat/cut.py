@@ -37,6 +37,10 @@ class Table:
     sources: dict[str, Source]
     catalog_id: str | None = None
 
+    def dead_files(self) -> list[str]:
+        """A reader must leave out the rows whose origins these files of the table's first own file store hold."""
+        return [file["path"] for source in self.sources.values() for file in source.bounds.get("edits", {}).get("dead", [])]
+
 
 @dataclass(frozen=True)
 class Cut:

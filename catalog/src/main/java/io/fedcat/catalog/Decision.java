@@ -11,6 +11,7 @@ import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -32,6 +33,7 @@ import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.Objects;
@@ -145,7 +147,11 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
 
     private static Decision acquire(State state, AcquireClaim request, @Nullable String principal) {
         state.restores().requireNotQuarantined(request.table());
-        Source source = state.tables().get(request.table()).table().source(request.source());
+        Table table = state.tables().get(request.table()).table();
+        Source source = table.source(request.source());
+        if (request.kind() == ClaimKind.EDIT) {
+            table.requireEditStore(source);
+        }
         Claims claims = state.claims().grant(request, principal, source, state.clockMs());
         return saved(state.with(claims), new Receipt.Granted(claims.live(claims.lastToken())));
     }

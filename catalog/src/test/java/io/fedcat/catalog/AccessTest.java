@@ -25,6 +25,7 @@ import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Secret;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -45,6 +46,7 @@ import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,8 +61,9 @@ class AccessTest {
 
     @ParameterizedTest
     @CsvSource({
-        "ADMIN, *, READ WRITE ALTER MONITOR ADMIN POOL",
-        "POOL, tidewater, READ WRITE POOL",
+        "ADMIN, *, READ WRITE ALTER MONITOR ADMIN POOL EDIT",
+        "POOL, tidewater, READ WRITE POOL EDIT",
+        "EDIT, tidewater, READ WRITE EDIT",
         "MONITOR, *, MONITOR",
         "WRITE, tidewater, READ WRITE",
         "ALTER, tidewater.events, READ ALTER",
@@ -78,6 +81,40 @@ class AccessTest {
                         .map(Privilege::name)
                         .collect(joining(" ")))
                 .isEqualTo(allowed);
+    }
+
+    @Test
+    void editingNeedsItsOwnPrivilege() {
+        Identity writer = principal("writer", WRITE, "tidewater");
+        Identity editor = principal("editor", Privilege.EDIT, "tidewater");
+        long publishing = claim(writer, "log", ClaimKind.WRITE);
+        DeadFile dead = new DeadFile("dead/t" + publishing + "-a", 1);
+        Edit screening =
+                new Edit(EVENTS, "files", publishing, f.schemaId(), 0, 0, List.of(), dead, null, 0, false, "log");
+
+        assertRefused(
+                submit(writer, new AcquireClaim(EVENTS, "files", ClaimKind.EDIT, LaneSet.NONE, "w", TTL_MS, false)),
+                FORBIDDEN);
+        assertRefused(submit(writer, Commit.of("writer", publish(publishing), screening)), FORBIDDEN);
+        long token = claim(editor, "files", ClaimKind.EDIT);
+        submit(
+                        editor,
+                        Commit.of(
+                                "editor",
+                                new Edit(
+                                        EVENTS,
+                                        "files",
+                                        token,
+                                        f.schemaId(),
+                                        0,
+                                        0,
+                                        List.of(),
+                                        null,
+                                        null,
+                                        0,
+                                        false,
+                                        null)))
+                .orThrow();
     }
 
     @Test

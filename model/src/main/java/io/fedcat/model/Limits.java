@@ -32,6 +32,11 @@ public final class Limits {
     public static final int LANES_PER_SOURCE = 65_536;
     public static final int COLUMNS_PER_TABLE = 32_768;
     public static final int MANIFESTS_PER_SOURCE = 4096;
+    public static final int DEAD_FILES = 1024;
+
+    /** Those that one edit adds, or that its dead file holds. It keeps the sums from overflowing. */
+    public static final long ROWS_PER_EDIT = 1L << 48;
+
     /** The lanes of a log, times its float columns that were widened and still have records from before that. */
     public static final int FLOAT_MARKS_PER_LOG = 4 * LANES_PER_SOURCE;
 

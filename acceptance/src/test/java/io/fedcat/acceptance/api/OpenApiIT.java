@@ -31,6 +31,7 @@ import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -68,6 +69,7 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.stream.Frames;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.SourceKind;
@@ -112,6 +114,7 @@ class OpenApiIT {
         commitEveryKindOfChange();
         readTheCatalog();
         endClaimsPinsAndTheTable();
+        editATable();
         changeAccess();
         backUp();
         openACallStream();
@@ -210,6 +213,35 @@ class OpenApiIT {
         expect(404, Call.get("/v1/cut?table=no.such"));
         expect(404, Call.get(OF_TABLE + "/cut?pin=none"));
         expect(409, Call.get(OF_TABLE + "/history?after=1000"));
+    }
+
+    private void editATable() {
+        Events events = Events.create(testbed.client(cluster), 1);
+        TableName name = events.name();
+        long schema = events.firstSchemaId();
+        long token = events.claim(FILES, ClaimKind.EDIT);
+        String own = FileToken.prefix(token);
+        commit(new Edit(
+                name,
+                FILES,
+                token,
+                schema,
+                0,
+                schema,
+                List.of(),
+                new DeadFile(own + "a", 1),
+                own + "m",
+                2,
+                false,
+                null));
+        commit(new Edit(
+                name, FILES, token, schema, 1, 0, List.of(own + "a"), new DeadFile(own + "b", 2), null, 0, true, null));
+        for (String read : List.of("/cut", "/retention")) {
+            Call call = Call.get("/v1/tables/" + name + read);
+            // A client that names no level would show the dead rows, or pass over the dead files.
+            assertThat(node.ask(call).text()).contains("Upgrade this client");
+            expect(200, call.with(Headers.LEVEL, "12"));
+        }
     }
 
     private void endClaimsPinsAndTheTable() {

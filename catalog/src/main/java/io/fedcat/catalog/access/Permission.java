@@ -55,7 +55,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
             return false;
         }
         Claim claim = claims.live(token);
-        return rights.owns(claim.principal()) && rights.has(Privilege.WRITE, claim.table());
+        return rights.owns(claim.principal()) && rights.has(RequiredGrants.toHold(claim.kind()), claim.table());
     }
 
     private void requireClaimsOf(Change change) {

@@ -4,8 +4,10 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fenced;
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
@@ -30,7 +32,8 @@ public final class RequiredGrants {
     public static void check(Rights rights, Request<?> request) {
         Runnable check = switch (RequestKind.of(request)) {
             case COMMIT -> () -> ((Commit) request).changes().forEach(change -> checkChange(rights, change));
-            case ACQUIRE_CLAIM -> () -> rights.require(Privilege.WRITE, ((AcquireClaim) request).table());
+            case ACQUIRE_CLAIM ->
+                () -> rights.require(toHold(((AcquireClaim) request).kind()), ((AcquireClaim) request).table());
             case RENEW_CLAIMS, RELEASE_CLAIM -> () -> rights.requireSomewhere(Privilege.WRITE);
             case TAKE_PIN, RENEW_PIN, RELEASE_PIN -> () -> rights.requireSomewhere(Privilege.READ);
             case CHANGE_ACCESS -> () -> checkAccess(rights, (ChangeAccess) request);
@@ -42,7 +45,15 @@ public final class RequiredGrants {
         check.run();
     }
 
+    static Privilege toHold(ClaimKind kind) {
+        return kind == ClaimKind.EDIT ? Privilege.EDIT : Privilege.WRITE;
+    }
+
     private static void checkChange(Rights rights, Change change) {
+        if (change instanceof Edit) {
+            // The catalog cannot see which origins a dead file holds, so a screening publisher needs it too.
+            rights.require(Privilege.EDIT, change.table());
+        }
         if (change instanceof AddLanes && rights.has(Privilege.ALTER, change.table())) {
             return;
         }

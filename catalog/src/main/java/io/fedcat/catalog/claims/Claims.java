@@ -96,6 +96,13 @@ public final class Claims {
         return token == null ? null : live(token);
     }
 
+    public @Nullable Claim editClaimOn(Table table) {
+        return table.editStore()
+                .map(store -> byLane.tokenAt(table.name(), new LaneIndex.Start(store.name(), ClaimKind.EDIT, 0)))
+                .map(this::live)
+                .orElse(null);
+    }
+
     /** The highest token up to which no claim that can write to the table is live, or ever will be. */
     public long endedThrough(TableName table) {
         return on(table).stream()

@@ -94,6 +94,7 @@ public final class StoreUse {
         private final Set<String> fields = new LinkedHashSet<>();
         private final Set<Snapshot> snapshots = new LinkedHashSet<>();
         private final Set<String> manifests = new LinkedHashSet<>();
+        private final Set<String> deadFiles = new LinkedHashSet<>();
         private LaneVector start = LaneVector.EMPTY;
         private LaneVector revision = LaneVector.EMPTY;
         private PackedList<Field> lastMapping = PackedList.of(Field.PACKING, List.of());
@@ -121,6 +122,7 @@ public final class StoreUse {
             if (files.snapshot() != null) {
                 gather(snapshots, files.snapshot(), files.snapshot().metadata());
             }
+            files.edits().dead().forEach(file -> gather(deadFiles, file.path(), file.path()));
             if (files.manifests() != lastManifests) {
                 lastManifests = files.manifests();
                 lastManifests.forEach(manifest -> gather(manifests, manifest.path(), manifest.path()));
@@ -145,7 +147,8 @@ public final class StoreUse {
                     List.copyOf(fields),
                     List.copyOf(snapshots),
                     List.copyOf(manifests),
-                    attachedAt);
+                    attachedAt,
+                    List.copyOf(deadFiles));
         }
     }
 }

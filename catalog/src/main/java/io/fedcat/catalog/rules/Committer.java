@@ -13,6 +13,7 @@ import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
@@ -97,6 +98,8 @@ public final class Committer {
             return Corrections.seal(draft, seal);
         } else if (change instanceof Fold fold) {
             return Folds.apply(draft, fold);
+        } else if (change instanceof Edit edit) {
+            return EditRules.apply(draft, edit);
         } else if (change instanceof Alter alter) {
             return Alters.apply(draft, alter);
         } else if (change instanceof CreateTable create) {

@@ -3,6 +3,8 @@ package io.fedcat.catalog.rules;
 import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.RowLane;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.catalog.tables.Tally;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Seal;
@@ -27,6 +29,7 @@ final class Corrections {
         TableState state = draft.get(correct.table());
         int lane = correct.lane();
         Source source = claimedLane(draft, state.table(), correct.source(), lane, correct.token(), ClaimKind.WRITE);
+        EditRules.requireTurn(draft, state.table(), correct);
         LaneBounds bounds = source.lanes();
         Continuity.requireAt(source, lane, "end", bounds.end().get(lane), correct.end());
         Continuity.requireAt(source, lane, "revision", bounds.revision().get(lane), correct.revision());
@@ -51,7 +54,8 @@ final class Corrections {
         long revision = LaneBounds.revisionAfter(correct.revision(), correct.token());
         int deleted = Objects.requireNonNullElse(
                 correct.deleted(), correct.positions().size());
-        state = state.with(state.tally().plusDeleted(deleted));
+        Tally tally = state.tally().plusDeleted(deleted);
+        state = state.with(draft.level().has(FormatLevel.LEVEL_12) ? tally.withCorrectionAt(draft.version()) : tally);
         draft.put(state.with(source.with(new LaneBounds(
                         bounds.start(), bounds.end(), bounds.revision().with(lane, revision))))
                 .withRowLane(source.name(), lane, rowLane.written(lowest, revision)));

@@ -98,7 +98,7 @@ final class Definitions {
             Limits.atMost(
                     "logs in the life of a table", state.intake().detached().size() + logs, Limits.LOGS_EVER);
             state = state.with(state.tally().plusSkipped(source.name(), neverPublishedOf(state, source)));
-            state = LogOverlap.admit(state, source, attach);
+            state = LogOverlap.admit(state, source, attach, draft.hasEdited(attach.table()));
         }
         define(draft, state);
         return new History.Note(

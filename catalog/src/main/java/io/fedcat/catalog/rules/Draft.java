@@ -38,6 +38,7 @@ final class Draft {
         private final @Nullable TableState before;
         private final List<Note> notes = new ArrayList<>(1);
         private @Nullable TableState after;
+        private boolean edited;
 
         Touched(@Nullable TableState before) {
             this.before = before;
@@ -150,6 +151,23 @@ final class Draft {
 
     void note(TableName name, Note note) {
         touch(name).notes.add(note);
+    }
+
+    void edited(TableName name) {
+        touch(name).edited = true;
+    }
+
+    /** Whether an earlier change of this commit was an edit under the edit claim. */
+    boolean hasEdited(TableName name) {
+        return touch(name).edited;
+    }
+
+    /** Whether the table's last change in this commit was a publish under this token. */
+    boolean hasPublished(TableName name, long token) {
+        List<Note> notes = touch(name).notes;
+        return !notes.isEmpty()
+                && notes.get(notes.size() - 1) instanceof Note.Published published
+                && published.token() == token;
     }
 
     private Touched touch(TableName name) {

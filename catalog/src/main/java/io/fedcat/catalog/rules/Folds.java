@@ -45,7 +45,7 @@ final class Folds {
         }
 
         Snapshot snapshot = new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId());
-        draft.put(state.with(source.with(new FileBounds(snapshot, List.copyOf(listed.values())))));
+        draft.put(state.with(source.with(files.with(snapshot, List.copyOf(listed.values())))));
         return new History.Note(
                 "fold",
                 fold.token(),

@@ -51,7 +51,11 @@ final class HandOffs {
         }
         Note.Stretch left = Note.Stretch.of(source.name(), handOff.ranges());
         if (handOff.into() instanceof Destination.ToFiles files) {
-            draft.put(state.with(addManifest(state, handOff, files)));
+            draft.put(state.with(addManifest(
+                    state,
+                    files.source(),
+                    handOff.token(),
+                    new Manifest(files.manifest(), files.rows(), handOff.schemaId()))));
             if (counted) {
                 requireCountsAddUp(handOff, source, files.rows());
             }
@@ -136,15 +140,15 @@ final class HandOffs {
     }
 
     /** It needs no claim on the file store: manifests commute, so movers on different lanes never refuse each other. */
-    private static Source addManifest(TableState state, HandOff handOff, Destination.ToFiles into) {
-        Source target = state.table().source(into.source());
+    static Source addManifest(TableState state, String store, long token, Manifest added) {
+        Source target = state.table().source(store);
         FileBounds files = target.writableFiles();
-        SchemaFit.require(state, target, handOff.schemaId());
-        Fence.requireOwnFile(handOff.token(), into.manifest());
+        SchemaFit.require(state, target, added.schemaId());
+        Fence.requireOwnFile(token, added.path());
         ManifestList manifests = ManifestList.of(files.manifests());
-        if (manifests.hasPath(into.manifest())) {
+        if (manifests.hasPath(added.path())) {
             throw ErrorCode.FOREIGN_FILE.exception(
-                    "expected a new manifest; found '%s', which '%s' lists already", into.manifest(), target.name());
+                    "expected a new manifest; found '%s', which '%s' lists already", added.path(), target.name());
         }
         int count = manifests.size();
         if (count >= Limits.MANIFESTS_PER_SOURCE) {
@@ -152,7 +156,6 @@ final class HandOffs {
                     "expected room for a manifest in '%s'; found %d, the most it may list. Fold it, then try again",
                     target.name(), count);
         }
-        Manifest added = new Manifest(into.manifest(), into.rows(), handOff.schemaId());
-        return target.with(new FileBounds(files.snapshot(), manifests.plus(added)));
+        return target.with(files.with(files.snapshot(), manifests.plus(added)));
     }
 }

@@ -68,22 +68,31 @@ final class LogOverlap {
      * Checks a log that has just been attached, notes where its lanes begin, and resumes it if the table has had it before.
      *
      * @param state has the log as a new source
+     * @param deathsCopied whether the commit has had an edit
      */
-    static TableState admit(TableState state, Source log, AttachSource attach) {
+    static TableState admit(TableState state, Source log, AttachSource attach, boolean deathsCopied) {
         List<DetachedLog> same = state.intake().detached().stream()
                 .filter(former -> mayBeSame(log, former))
                 .toList();
         LaneSet truncated = same.isEmpty() ? LaneSet.NONE : truncatedLanes(state, log, attach);
+        boolean edited = state.table().edits().any();
+        if (edited) {
+            requireDeathsToFit(state, log, same, truncated, deathsCopied);
+        }
         // The positions of a truncated lane, from its start on, hold other records now.
         LogIntake intake = state.intake()
-                .withDetached(former -> !mayBeSame(log, former)
-                        ? former
-                        : former.with(
-                                former.source().equals(log.name())
-                                        ? former.takenBelow()
-                                        : limited(
-                                                former.takenBelow(), log.lanes().start(), truncated),
-                                null));
+                .withDetached(
+                        edited,
+                        former -> !mayBeSame(log, former)
+                                ? former
+                                : former.with(
+                                        former.source().equals(log.name())
+                                                ? former.takenBelow()
+                                                : limited(
+                                                        former.takenBelow(),
+                                                        log.lanes().start(),
+                                                        truncated),
+                                        null));
         requireNone(state.with(intake), log);
         FormerLog last = same.isEmpty() ? null : same.get(same.size() - 1).former();
         if (last == null) {
@@ -95,6 +104,29 @@ final class LogOverlap {
         // It may have got its identity back.
         requireNone(after, resumed);
         return after;
+    }
+
+    /** Deaths go by name. Under a used name they could hide other records, and under a new one the deleted records would come back. */
+    private static void requireDeathsToFit(
+            TableState state, Source log, List<DetachedLog> same, LaneSet truncated, boolean deathsCopied) {
+        List<DetachedLog> namesakes = state.intake().detached().stream()
+                .filter(former -> former.source().equals(log.name()))
+                .toList();
+        if (namesakes.isEmpty()) {
+            if (!same.isEmpty() && !deathsCopied) {
+                throw ErrorCode.SOURCE_EXISTS.exception(
+                        "expected an edit in the same commit, which keeps the rows that were deleted from '%s' deleted in '%s'; found none."
+                                + " 'fedcat table attach' makes one",
+                        same.get(same.size() - 1).source(), log.name());
+            }
+        } else if (!truncated.isEmpty()
+                || !same.containsAll(namesakes)
+                || !same.get(same.size() - 1).source().equals(log.name())) {
+            throw ErrorCode.SOURCE_EXISTS.exception(
+                    "expected a name that %s has never used, since it has been edited; found '%s', whose deleted rows would hide other"
+                            + " records at their positions. Choose another",
+                    state.table().name(), log.name());
+        }
     }
 
     /** Checks a log whose identity has just become known. Its marks cannot be given back without a new schema. */

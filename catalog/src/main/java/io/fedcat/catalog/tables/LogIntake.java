@@ -72,10 +72,14 @@ public record LogIntake(
                 isZero(first) ? firstPositions.minus(log) : firstPositions.plus(log, first), detached, formerKeys);
     }
 
-    public LogIntake withDetached(UnaryOperator<DetachedLog> change) {
+    /** @param keepNames whether to remember also the logs that left no row, as an edited table must */
+    public LogIntake withDetached(boolean keepNames, UnaryOperator<DetachedLog> change) {
         return new LogIntake(
                 firstPositions,
-                detached.stream().map(change).filter(DetachedLog::matters).toList(),
+                detached.stream()
+                        .map(change)
+                        .filter(log -> keepNames || log.matters())
+                        .toList(),
                 formerKeys);
     }
 

@@ -77,7 +77,8 @@ record TableCharges(Shares definitions, Shares workingState) {
 
     private static long workingStateOf(Source source) {
         if (source.bounds() instanceof FileBounds files) {
-            return ITEM_BYTES * files.manifests().size()
+            return ITEM_BYTES * (files.manifests().size() + files.edits().dead().size())
+                    + 2 * files.edits().lengthOfPaths()
                     + 2 * ManifestList.lengthOfPaths(files.manifests())
                     + (files.snapshot() == null
                             ? 0

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.tables;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.report.BackedUpLanes;
@@ -17,30 +18,39 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
-/** A table's {@link RowCounts}. They are in no cut, since no query needs them. */
+/**
+ * A table's {@link RowCounts}. They are in no cut, since no query needs them.
+ *
+ * @param correctedAt the version of its last correction from format level 12 on, or 0
+ */
 public record Tally(
         long deleted,
         TreePMap<String, Long> notIngested,
         TreePMap<String, Long> skipped,
         TreePMap<String, LaneVector> countedFrom,
-        List<BackedUpLanes> backedUp) {
-    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of());
+        List<BackedUpLanes> backedUp,
+        long correctedAt) {
+    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of(), 0);
 
     public Tally plusDeleted(long rows) {
-        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp);
+        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp, correctedAt);
+    }
+
+    public Tally withCorrectionAt(long version) {
+        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, version);
     }
 
     public Tally plusNotIngested(String rowStore, LongStream positions) {
-        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom, backedUp);
+        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom, backedUp, correctedAt);
     }
 
     public Tally plusSkipped(String log, LongStream positions) {
-        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp);
+        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp, correctedAt);
     }
 
     /** Gives up the count of a log's earlier positions, so that the later ones can still be accounted for. */
     public Tally countingAnew(String log, LaneVector from) {
-        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from), backedUp);
+        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from), backedUp, correctedAt);
     }
 
     /** @param table as the backup has it */
@@ -56,7 +66,7 @@ public record Tally(
         List<BackedUpLanes> all = Stream.concat(
                         backedUp.stream(), Stream.of(new BackedUpLanes(restoredAt, ends, revisions)))
                 .toList();
-        return new Tally(deleted, notIngested, skipped, countedFrom, all);
+        return new Tally(deleted, notIngested, skipped, countedFrom, all, correctedAt);
     }
 
     /** For a backup of an earlier release, which stopped counting a log for good. */
@@ -87,7 +97,8 @@ public record Tally(
                 notIngested.minus(source),
                 skipped.minus(source),
                 countedFrom.minus(source),
-                backedUp.stream().map(lanes -> lanes.without(source)).toList());
+                backedUp.stream().map(lanes -> lanes.without(source)).toList(),
+                correctedAt);
     }
 
     /** For a table from a backup that has no counts. They are as high as they can have been, so that no sound table fails. */
@@ -120,6 +131,9 @@ public record Tally(
             writeVectors(item.number(lanes.restoredAt()), lanes.ends());
             writeVectors(item, lanes.revisions());
         });
+        if (out.level().has(FormatLevel.LEVEL_12)) {
+            out.number(correctedAt);
+        }
     }
 
     private static void writeVectors(ByteWriter out, Map<String, LaneVector> bySource) {
@@ -147,7 +161,13 @@ public record Tally(
         TreePMap<String, LaneVector> countedFrom = readVectors(in);
         List<BackedUpLanes> backedUp =
                 List.copyOf(in.list(item -> new BackedUpLanes(item.number(), readVectors(item), readVectors(item))));
-        return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom, backedUp);
+        return new Tally(
+                tally.deleted,
+                tally.notIngested,
+                tally.skipped,
+                countedFrom,
+                backedUp,
+                in.level().has(FormatLevel.LEVEL_12) ? in.number() : 0);
     }
 
     private static boolean startsAboveZero(Source log) {

@@ -16,11 +16,17 @@ public enum Privilege {
     /** All the others, and granting them. On the whole catalog, also access keys, voters and the nodes. */
     ADMIN,
 
-    /** Taking a table's pool claim from another principal, and writing. */
-    POOL;
+    /** Taking a table's pool claim from another principal, and editing. */
+    POOL,
+    /** Updating, deleting and inserting rows in any of the table's stores, and writing. */
+    EDIT;
 
     public boolean includes(Privilege other) {
-        return this == other || this == ADMIN || (other == READ && this != MONITOR) || (other == WRITE && this == POOL);
+        return this == other
+                || this == ADMIN
+                || (other == READ && this != MONITOR)
+                || (other == WRITE && (this == POOL || this == EDIT))
+                || (other == EDIT && this == POOL);
     }
 
     @JsonValue

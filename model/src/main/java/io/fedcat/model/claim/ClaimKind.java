@@ -13,7 +13,9 @@ public enum ClaimKind {
      * To run the table's workers in a pool. It is taken on the table's first source. It only divides tables among pools, and
      * allows no commit: the workers still take their own claims.
      */
-    POOL;
+    POOL,
+    /** To edit the table's rows. It is taken on the table's first file store of its own. Others' corrections wait meanwhile. */
+    EDIT;
 
     @JsonValue
     @Override

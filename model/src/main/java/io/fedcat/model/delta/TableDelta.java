@@ -8,6 +8,8 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -40,6 +42,10 @@ public final class TableDelta {
     private static final int NO_SNAPSHOT = 0;
     private static final int SAME_SNAPSHOT = 1;
     private static final int NEW_SNAPSHOT = 2;
+
+    /** Added to one of the three above. */
+    private static final int NEW_EDITS = 3;
+
     private static final int NO_IDENTITY = 0;
     private static final int SAME_IDENTITY = 1;
     private static final int NEW_IDENTITY = 2;
@@ -170,8 +176,14 @@ public final class TableDelta {
         } else {
             FileBounds old = (FileBounds) base;
             FileBounds files = (FileBounds) target;
-            writeSnapshot(out, old.snapshot(), files.snapshot());
+            boolean newEdits = !old.edits().equals(files.edits());
+            writeSnapshot(out, newEdits ? NEW_EDITS : 0, old.snapshot(), files.snapshot());
             ListDelta.write(out, old.manifests(), files.manifests(), Manifest.PACKING);
+            if (newEdits) {
+                Edits edits = files.edits();
+                out.number(edits.count()).number(edits.resetAt()).number(edits.written());
+                ListDelta.write(out, old.edits().dead(), edits.dead(), DeadFile.PACKING);
+            }
         }
     }
 
@@ -182,26 +194,34 @@ public final class TableDelta {
             return new LaneBounds(start, end, VectorDelta.read(in, old.revision()), readIdentity(in, old.identity()));
         }
         FileBounds old = (FileBounds) base;
+        int form = in.upTo(NEW_EDITS + NEW_SNAPSHOT);
         return new FileBounds(
-                readSnapshot(in, old.snapshot()),
-                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Manifest.PACKING));
+                readSnapshot(in, form % NEW_EDITS, old.snapshot()),
+                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Manifest.PACKING),
+                form < NEW_EDITS
+                        ? old.edits()
+                        : new Edits(
+                                in.number(),
+                                in.number(),
+                                in.number(),
+                                ListDelta.read(in, old.edits().dead(), Limits.DEAD_FILES, DeadFile.PACKING)));
     }
 
-    private static void writeSnapshot(ByteWriter out, @Nullable Snapshot base, @Nullable Snapshot snapshot) {
+    private static void writeSnapshot(ByteWriter out, int form, @Nullable Snapshot base, @Nullable Snapshot snapshot) {
         if (Objects.equals(base, snapshot)) {
-            out.number(SAME_SNAPSHOT);
+            out.number(form + SAME_SNAPSHOT);
         } else if (snapshot == null) {
-            out.number(NO_SNAPSHOT);
+            out.number(form + NO_SNAPSHOT);
         } else {
-            out.number(NEW_SNAPSHOT)
+            out.number(form + NEW_SNAPSHOT)
                     .number(snapshot.id())
                     .text(snapshot.metadata())
                     .number(snapshot.schemaId());
         }
     }
 
-    private static @Nullable Snapshot readSnapshot(ByteReader in, @Nullable Snapshot base) {
-        return switch (in.upTo(NEW_SNAPSHOT)) {
+    private static @Nullable Snapshot readSnapshot(ByteReader in, int form, @Nullable Snapshot base) {
+        return switch (form) {
             case NO_SNAPSHOT -> null;
             case SAME_SNAPSHOT -> base;
             default -> new Snapshot(in.number(), in.text(), in.number());

@@ -1,5 +1,6 @@
 package io.fedcat.model.request;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -31,5 +32,10 @@ public record AcquireClaim(
     @Override
     public boolean byMover() {
         return kind == ClaimKind.MOVE;
+    }
+
+    @Override
+    public FormatLevel level() {
+        return kind == ClaimKind.EDIT ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
     }
 }

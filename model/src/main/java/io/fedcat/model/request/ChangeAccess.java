@@ -1,10 +1,13 @@
 package io.fedcat.model.request;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.Omittable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Changes keys and grants, all together or not at all. What is removed goes first, and must exist.
@@ -41,5 +44,13 @@ public record ChangeAccess(
 
     public static ChangeAccess removeGrants(Grant... grants) {
         return new ChangeAccess(List.of(), List.of(), List.of(), List.of(grants));
+    }
+
+    @Override
+    public FormatLevel level() {
+        return Stream.concat(addGrants.stream(), removeGrants.stream())
+                        .anyMatch(grant -> grant.privilege() == Privilege.EDIT)
+                ? FormatLevel.LEVEL_12
+                : FormatLevel.OLDEST;
     }
 }

@@ -87,7 +87,8 @@ public final class IncrementalRetention {
                 all(uses, Retention.Store::fields),
                 all(uses, Retention.Store::snapshots),
                 all(uses, Retention.Store::manifests),
-                newest.attachedAt());
+                newest.attachedAt(),
+                all(uses, Retention.Store::deadFiles));
     }
 
     private static LaneVector lowest(List<Retention.Store> uses, Function<Retention.Store, LaneVector> bound) {

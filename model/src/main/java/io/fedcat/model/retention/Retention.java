@@ -118,7 +118,7 @@ public record Retention(
      * back to an older state, and whoever dropped the table was not shown all that would go.
      *
      * @param token a row store's highest revision, or the token of a file store's snapshot. It is 0 if there is none.
-     * @param manifestRows the rows of a file store that its snapshot lacks
+     * @param manifestRows the rows of a file store that its snapshot lacks, plus its count of edits
      * @param start for each lane of a row store, the position below which its rows had been handed off. An earlier release recorded none.
      */
     public record Shown(
@@ -137,7 +137,7 @@ public record Retention(
             // A client may name counts near the largest number.
             long rows = source.files().manifests().stream()
                     .mapToLong(Manifest::rows)
-                    .reduce(0, (sum, more) -> sum + Math.min(more, Long.MAX_VALUE - sum));
+                    .reduce(source.files().edits().count(), (sum, more) -> sum + Math.min(more, Long.MAX_VALUE - sum));
             return new Shown(snapshot == null ? 0 : Snapshot.tokenIn(snapshot.metadata()), rows, LaneVector.EMPTY);
         }
     }
@@ -152,6 +152,7 @@ public record Retention(
      * @param fields the name of every field that is mapped
      * @param attachedAt for a log that the table has now, the position at which each lane was attached. The table never
      *     took the records below it. It is empty for any other store.
+     * @param deadFiles the paths of the dead files that they list
      */
     public record Store(
             long tableId,
@@ -164,11 +165,41 @@ public record Retention(
             List<String> fields,
             List<Snapshot> snapshots,
             List<String> manifests,
-            @Omittable LaneVector attachedAt) {
+            @Omittable LaneVector attachedAt,
+            @Omittable List<String> deadFiles) {
         public Store {
             fields = List.copyOf(fields);
             snapshots = List.copyOf(snapshots);
             manifests = List.copyOf(manifests);
+            deadFiles = List.copyOf(deadFiles);
+        }
+
+        /** One without dead files. */
+        public Store(
+                long tableId,
+                String source,
+                SourceKind kind,
+                String location,
+                @Nullable String identity,
+                LaneVector start,
+                LaneVector revision,
+                List<String> fields,
+                List<Snapshot> snapshots,
+                List<String> manifests,
+                LaneVector attachedAt) {
+            this(
+                    tableId,
+                    source,
+                    kind,
+                    location,
+                    identity,
+                    start,
+                    revision,
+                    fields,
+                    snapshots,
+                    manifests,
+                    attachedAt,
+                    List.of());
         }
     }
 

@@ -39,9 +39,32 @@ public record Table(
         this(name, id, changedAt, schema, sources, CatalogId.NONE);
     }
 
-    /** The level that a client must support, or it would misread this table. So far every client reads every table. */
+    /** The level that a client must support, or it would misread this table. An earlier one would show dead rows. */
     public FormatLevel level() {
-        return FormatLevel.OLDEST;
+        return edits().any() ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+    }
+
+    /** The first file store that is the table's own. It holds the table's edits, and cannot be detached once there are any. */
+    public Optional<Source> editStore() {
+        return sources.stream()
+                .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
+                .findFirst();
+    }
+
+    public void requireEditStore(Source source) {
+        if (editStore().filter(store -> store.name().equals(source.name())).isEmpty()) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected the first own file store of %s, which holds its edits; found '%s'", name, source.name());
+        }
+    }
+
+    public Edits edits() {
+        for (Source source : sources) {
+            if (source.bounds() instanceof FileBounds files && files.edits().any()) {
+                return files.edits();
+            }
+        }
+        return Edits.NONE;
     }
 
     /** Every kind of cut passes through this. */

@@ -13,6 +13,7 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -34,6 +35,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.SourceKind;
@@ -66,6 +68,7 @@ class JsonTest {
                 new HandOff(TABLE, "log", 1, 2, ranges, new Destination.ToFiles("files", "t1-a", 6)),
                 new HandOff(TABLE, "log", 1, 2, ranges, new Destination.ToRows("rows", 2, ranges)),
                 new HandOff(TABLE, "log", 1, 2, ranges, new Destination.Nowhere()),
+                new Edit(TABLE, "files", 1, 2, 3, 4, List.of("t1-a"), new DeadFile("t1-b", 5), "t1-m", 6, true, null),
                 new Fold(TABLE, "files", 1, 2, null, List.of(), 3, "t1-m"),
                 new Fold(TABLE, "files", 1, 2, 0L, List.of("t1-a"), 3, "t1-m"),
                 new Alter(

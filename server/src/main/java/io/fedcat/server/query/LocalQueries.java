@@ -11,6 +11,7 @@ import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
 import io.fedcat.server.monitor.TableMonitor;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -31,6 +32,11 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
         if (catalog.isCollectionPaused() && RETENTIONS.contains(query.kind())) {
             // An earlier collector would pass over the flag, and free what the newest backup names.
             query.client().requireOfClient(FormatLevel.LEVEL_12, "a retention while collection waits for a backup");
+        }
+        Table collected = RETENTIONS.contains(query.kind()) ? catalog.find(query.table()) : null;
+        if (collected != null) {
+            // An earlier collector would pass over the dead files.
+            collected.requireReadableBy(query.client());
         }
         return switch (query.kind()) {
             case TABLES -> json(catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));

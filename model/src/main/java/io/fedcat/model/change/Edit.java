@@ -1,0 +1,73 @@
+package io.fedcat.model.change;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes, updates and inserts rows, wherever they are: it kills some origins, and lists a manifest of new rows.
+ *
+ * @param source the table's first file store of its own
+ * @param token of the edit claim, or with {@code screened} of the write claim on that log. New files must carry it.
+ * @param schemaId the schema under which the rows were read and written, which must be the present one
+ * @param editsBefore the present {@link Edits#count}
+ * @param readAt the version at which rows that it kills were read from a log or a row store, or 0 if none was. It is refused if a
+ *     correction has been saved since.
+ * @param absorbs paths of listed dead files that leave the list, because {@code dead} holds their origins too
+ * @param manifest whose rows have the origins from {@link Edits#written} on
+ * @param rows how many those are
+ * @param reset lets {@code dead} hold fewer origins than it absorbs. A salvage needs that to give up a lost dead file.
+ * @param screened a log that the same commit has just published to, under the same token. The edit then kills only positions of that
+ *     publish, which no cut has shown. So it needs no edit claim and no {@code editsBefore}, and conflicts with no other edit.
+ */
+public record Edit(
+        TableName table,
+        String source,
+        long token,
+        long schemaId,
+        @Omittable long editsBefore,
+        @Omittable long readAt,
+        @Omittable List<String> absorbs,
+        @Omittable @Nullable DeadFile dead,
+        @Omittable @Nullable String manifest,
+        @Omittable long rows,
+        @Omittable boolean reset,
+        @Omittable @Nullable String screened)
+        implements Change, Fenced {
+    public Edit {
+        Limits.identifier("a source name", source);
+        Limits.notNegative("edits_before", editsBefore);
+        Limits.notNegative("read_at", readAt);
+        Limits.atMost("dead files", absorbs.size(), Limits.DEAD_FILES);
+        absorbs = List.copyOf(absorbs);
+        absorbs.forEach(path -> Limits.text("a dead file", path));
+        if (dead != null) {
+            Limits.text("a dead file", dead.path());
+            Limits.between("a dead file's origins", dead.origins(), 1, Limits.ROWS_PER_EDIT);
+        }
+        if (manifest == null) {
+            Limits.between("the rows of an edit without a manifest", rows, 0, 0);
+        } else {
+            Limits.text("a manifest", manifest);
+            Limits.between("the rows of an edit", rows, 1, Limits.ROWS_PER_EDIT);
+        }
+        if (screened != null) {
+            Limits.identifier("a source name", screened);
+            if (dead == null || manifest != null || reset || editsBefore != 0 || readAt != 0) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected a screening edit to have a dead file, and no manifest, reset, edits_before or read_at; found otherwise");
+            }
+        }
+    }
+
+    @Override
+    public FormatLevel level() {
+        return FormatLevel.LEVEL_12;
+    }
+}

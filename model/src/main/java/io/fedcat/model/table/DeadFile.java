@@ -1,0 +1,31 @@
+package io.fedcat.model.table;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Packing;
+
+/**
+ * A file of origins whose rows are no longer part of the table.
+ *
+ * @param path relative to the table's own directory in the file store. Its name carries its writer's token.
+ * @param origins how many it holds. No origin is in two files of one cut.
+ */
+public record DeadFile(String path, long origins) {
+    public static final Packing<DeadFile> PACKING = new Packing<>() {
+        @Override
+        public void write(ByteWriter out, DeadFile file) {
+            out.text(file.path).number(file.origins);
+        }
+
+        @Override
+        public DeadFile read(ByteReader in) {
+            return new DeadFile(in.text(), in.number());
+        }
+
+        @Override
+        public void check(ByteReader in) {
+            in.skipText();
+            in.number();
+        }
+    };
+}

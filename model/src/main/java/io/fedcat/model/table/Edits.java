@@ -1,0 +1,44 @@
+package io.fedcat.model.table;
+
+import io.fedcat.model.codec.Omittable;
+import java.util.List;
+
+/**
+ * What edits have done to a table. It is what its sources show, less the rows whose origins are in the dead files.
+ *
+ * @param count how many edits have been saved. Those of a screening publisher are not counted, since they change no row that a cut has shown.
+ * @param resetAt the count after the last edit that let origins return to life, or 0. Since then the dead have only grown.
+ * @param written how many rows edits have added. Their origins are the positions below it, in lane 0 of {@link #SOURCE}.
+ */
+public record Edits(
+        long count,
+        @Omittable long resetAt,
+        @Omittable long written,
+        @Omittable List<DeadFile> dead) {
+    /** The source in the origins of the rows that edits add. No real source can have this name. */
+    public static final String SOURCE = "fedcat-sql";
+
+    @Omittable.Empty
+    public static final Edits NONE = new Edits(0, 0, 0, List.of());
+
+    public Edits {
+        dead = List.copyOf(dead);
+    }
+
+    /** Whether the table has ever been edited. */
+    public boolean any() {
+        return count > 0 || !dead.isEmpty();
+    }
+
+    public long deadOrigins() {
+        return dead.stream().mapToLong(DeadFile::origins).sum();
+    }
+
+    public long lengthOfPaths() {
+        long length = 0;
+        for (DeadFile file : dead) {
+            length += file.path().length();
+        }
+        return length;
+    }
+}
