@@ -43,6 +43,17 @@ class InputFormatTest {
     }
 
     @Test
+    void csvMayHaveSpacesAroundItsNamesAndLinesOfSpaces() {
+        assertThat(read(InputFormat.CSV, "a, b \n1,2\n  \n")).containsExactly(Map.of("a", "1", "b", "2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a;b\n1;2\n", "a\tb\n1\t2\n"})
+    void csvWithAnotherSeparatorIsAnErrorThatSaysSo(String text) {
+        assertThatThrownBy(() -> read(InputFormat.CSV, text)).hasMessageContaining("expected commas");
+    }
+
+    @Test
     void anArrayInTheFirstLineDoesNotHideTheOthers() {
         assertThatThrownBy(() -> read(InputFormat.JSON_LINES, "[{}]\n[{}]\n{}")).hasMessageContaining("in line 1");
     }

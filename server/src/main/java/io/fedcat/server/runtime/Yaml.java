@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -50,6 +51,8 @@ public final class Yaml {
 
     /** Octal or in base 60 to YAML 1.1, and decimal or a string to YAML 1.2. */
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?0[0-9_]+|.*:.*");
+
+    private static final Pattern REST_OF_A_TYPE = Pattern.compile("\\d+\\s*\\)");
 
     private static final ObjectMapper MAPPER = Json.mapper(new JsonFactory()).addHandler(new SpelledValues());
 
@@ -139,6 +142,10 @@ public final class Yaml {
             Node value = entry.getValueNode();
             if (!(entry.getKeyNode() instanceof ScalarNode key)) {
                 throw mistake(entry.getKeyNode(), "expected a string as a key; found something else");
+            }
+            if (mapping.getFlowStyle() == DumperOptions.FlowStyle.FLOW
+                    && REST_OF_A_TYPE.matcher(key.getValue()).matches()) {
+                throw mistake(key, "inside braces a comma ends a value. Quote a type such as \"decimal(10,2)\"");
             }
             boolean merges = key.getTag().equals(Tag.MERGE);
             if (merges ? merged != null : entries.put(key.getValue(), value) != null) {

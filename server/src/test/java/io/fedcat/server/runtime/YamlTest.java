@@ -42,6 +42,11 @@ class YamlTest {
     }
 
     @Test
+    void aTypeThatACommaCutsInTwoIsRefusedWithItsCause() {
+        assertThatThrownBy(() -> table(TABLE.replace("long", "decimal(10,2)"))).hasMessageContainingAll("line 2", "Quote");
+    }
+
+    @Test
     void aMergeKeyAddsWhatTheObjectLacksAndTheFirstMergedObjectWins() {
         assertThat(table("""
                 table: a.b

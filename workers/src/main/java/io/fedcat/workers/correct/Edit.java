@@ -24,13 +24,14 @@ record Edit(List<Object> key, Map<Integer, @Nullable Object> set, boolean delete
         if (keyNames.isEmpty()) {
             throw ErrorCode.BAD_SCHEMA.exception("expected a table with key columns, to find rows by; found none");
         }
-        Map<Integer, @Nullable Object> key = ColumnValues.byPlace(correction.key(), schema);
+        ColumnValues values = new ColumnValues(schema);
+        Map<Integer, @Nullable Object> key = values.byPlace(correction.key());
         if (key.size() != keyNames.size()
                 || key.containsValue(null)
                 || !key.keySet().stream().allMatch(place -> columns.get(place).key())) {
             throw ErrorCode.MALFORMED.exception("expected a key of %s; found %s", keyNames, correction.key());
         }
-        Map<Integer, @Nullable Object> set = ColumnValues.byPlace(correction.set(), schema);
+        Map<Integer, @Nullable Object> set = values.byPlace(correction.set());
         if (set.keySet().stream().anyMatch(key::containsKey)) {
             throw ErrorCode.MALFORMED.exception(
                     "expected %s to stay as it is; to change a key, delete the row and ingest another", keyNames);

@@ -1,7 +1,6 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Values;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,9 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
 
     /** Checks that every row fits a schema. */
     void requireFit(Schema schema) {
+        ColumnValues values = new ColumnValues(schema);
         for (int i = 0; i < rows.size(); i++) {
-            fit(i, schema);
+            fit(i, values);
         }
     }
 
@@ -45,9 +46,11 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
     /** A hash of which lane each row goes to. A repeat that dealt a row to another lane would lose or double it. */
     long dealing(Schema schema, int lanes) {
         CRC32C hash = new CRC32C();
-        boolean keyed = isKeyed(schema);
+        int[] keys = keysOf(schema);
+        boolean keyed = keys.length > 0;
+        ColumnValues values = new ColumnValues(schema);
         for (int i = 0; keyed && i < rows.size(); i++) {
-            int lane = (int) (hashOfKey(fit(i, schema), schema) % lanes);
+            int lane = (int) (hashOfKey(fit(i, values), keys) % lanes);
             hash.update(lane >> Byte.SIZE);
             hash.update(lane);
         }
@@ -56,24 +59,28 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
 
     /** Fits the rows to a schema and deals them out. Rows with one key share a lane, and keep their order. */
     Map<Integer, List<List<@Nullable Object>>> byLane(Schema schema, int lanes) {
-        boolean keyed = isKeyed(schema);
+        int[] keys = keysOf(schema);
+        boolean keyed = keys.length > 0;
+        ColumnValues values = new ColumnValues(schema);
         Map<Integer, List<List<@Nullable Object>>> byLane = new TreeMap<>();
         for (int i = 0; i < rows.size(); i++) {
-            List<@Nullable Object> row = fit(i, schema);
+            List<@Nullable Object> row = fit(i, values);
             // Skipped rows do not count, since a repeat may have them cut off instead.
-            int lane = (int) ((keyed ? hashOfKey(row, schema) : before + 1 + i) % lanes);
+            int lane = (int) ((keyed ? hashOfKey(row, keys) : before + 1 + i) % lanes);
             byLane.computeIfAbsent(lane, key -> new ArrayList<>()).add(row);
         }
         return byLane;
     }
 
-    private static boolean isKeyed(Schema schema) {
-        return schema.columns().stream().anyMatch(Column::key);
+    private static int[] keysOf(Schema schema) {
+        return IntStream.range(0, schema.columns().size())
+                .filter(place -> schema.columns().get(place).key())
+                .toArray();
     }
 
-    private List<@Nullable Object> fit(int index, Schema schema) {
+    private List<@Nullable Object> fit(int index, ColumnValues values) {
         try {
-            return ColumnValues.row(rows.get(index), schema);
+            return values.row(rows.get(index));
         } catch (CatalogException e) {
             throw e.code()
                     .exception(
@@ -82,12 +89,10 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
     }
 
     /** Of the key's text, so that it is the same in every process, and after an int is widened to a long. */
-    private static long hashOfKey(List<@Nullable Object> row, Schema schema) {
+    private static long hashOfKey(List<@Nullable Object> row, int[] keys) {
         CRC32C hash = new CRC32C();
-        for (int place = 0; place < row.size(); place++) {
-            if (schema.columns().get(place).key()) {
-                hash.update(Values.text(Objects.requireNonNull(row.get(place))).getBytes(StandardCharsets.UTF_8));
-            }
+        for (int place : keys) {
+            hash.update(Values.text(Objects.requireNonNull(row.get(place))).getBytes(StandardCharsets.UTF_8));
         }
         return hash.getValue();
     }

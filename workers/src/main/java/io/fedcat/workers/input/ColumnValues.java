@@ -5,37 +5,45 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fits values that a user gave by column name to a schema. An unknown name is an error: its value would be lost. */
 public final class ColumnValues {
-    private ColumnValues() {}
+    private final Schema schema;
+    private final List<Column> columns;
+    /** By each name as it was spelled, so that the schema is searched once for each and not for every value. */
+    private final Map<String, Integer> places = new HashMap<>();
+
+    public ColumnValues(Schema schema) {
+        this.schema = schema;
+        this.columns = new ArrayList<>(schema.columns());
+        for (int place = 0; place < columns.size(); place++) {
+            places.put(columns.get(place).name(), place);
+        }
+    }
 
     /** The values in their columns' types, by the columns' places in the schema. */
-    public static SortedMap<Integer, @Nullable Object> byPlace(Map<String, ?> byName, Schema schema) {
+    public SortedMap<Integer, @Nullable Object> byPlace(Map<String, ?> byName) {
         SortedMap<Integer, @Nullable Object> values = new TreeMap<>();
-        byName.forEach((name, value) -> {
-            Column column = schema.column(name);
-            int place = schema.columns().indexOf(column);
-            if (values.containsKey(place)) {
-                throw ErrorCode.MALFORMED.exception("expected one value for '%s'; found two", column.name());
-            }
-            values.put(place, value == null ? null : fit(value, column));
-        });
+        forEach(byName, values::put);
         return values;
     }
 
     /** A value for every column: null for those that are not named, which no key column may be. */
-    public static List<@Nullable Object> row(Map<String, ?> byName, Schema schema) {
-        @Nullable Object[] row = new Object[schema.columns().size()];
-        byPlace(byName, schema).forEach((place, value) -> row[place] = value);
+    public List<@Nullable Object> row(Map<String, ?> byName) {
+        @Nullable Object[] row = new Object[columns.size()];
+        forEach(byName, (place, value) -> row[place] = value);
         for (int place = 0; place < row.length; place++) {
-            Column column = schema.columns().get(place);
+            Column column = columns.get(place);
             if (column.key() && row[place] == null) {
                 throw ErrorCode.MALFORMED.exception("expected a value for the key '%s'; found none", column.name());
             }
@@ -45,11 +53,28 @@ public final class ColumnValues {
         return values;
     }
 
+    private void forEach(Map<String, ?> byName, BiConsumer<Integer, @Nullable Object> action) {
+        BitSet named = new BitSet();
+        byName.forEach((name, value) -> {
+            int place = places.computeIfAbsent(name, unseen -> columns.indexOf(schema.column(name)));
+            Column column = columns.get(place);
+            if (named.get(place)) {
+                throw ErrorCode.MALFORMED.exception("expected one value for '%s'; found two", column.name());
+            }
+            named.set(place);
+            action.accept(place, value == null ? null : fit(value, column));
+        });
+    }
+
     private static Object fit(Object value, Column column) {
         try {
-            return value instanceof TypedValue typed ? typed.fit(column.type()) : Values.fit(value, column.type());
+            return value instanceof TypedValue typed
+                    ? typed.fit(column.type())
+                    : Values.fit(Spellings.usual(value, column.type()), column.type());
         } catch (IllegalArgumentException e) {
-            throw ErrorCode.MALFORMED.exception("in column '%s', %s", column.name(), e.getMessage());
+            throw ErrorCode.MALFORMED.exception(
+                    "in column '%s', %s%s",
+                    column.name(), e.getMessage(), value instanceof String ? Spellings.advice(column.type()) : "");
         }
     }
 }

@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public enum InputFormat {
     CSV;
 
     private static final int BYTE_ORDER_MARK = 0xFEFF;
+    private static final Pattern OTHER_SEPARATOR = Pattern.compile("[;\\t|]");
 
     private record Line<T>(int number, T value) {}
 
@@ -78,7 +80,14 @@ public enum InputFormat {
         if (header == null) {
             return Stream.empty();
         }
-        List<String> names = Arrays.asList(header.value());
+        List<String> names = Arrays.stream(header.value())
+                .map(name -> name == null ? null : name.strip())
+                .toList();
+        if (names.size() == 1 && OTHER_SEPARATOR.matcher(names.get(0)).find()) {
+            throw malformed(
+                    header.number(),
+                    "expected commas between the fields; found semicolons, tabs or bars. Export the file with commas");
+        }
         if (names.contains(null) || new HashSet<>(names).size() < names.size()) {
             throw malformed(header.number(), "expected a name of its own for each column; found " + names);
         }
@@ -87,7 +96,7 @@ public enum InputFormat {
     }
 
     private static boolean isBlank(Line<String[]> line) {
-        return line.value().length == 1 && line.value()[0] == null;
+        return line.value().length == 1 && (line.value()[0] == null || line.value()[0].isBlank());
     }
 
     private static Map<String, ?> byName(List<String> names, Line<String[]> line) {

@@ -48,7 +48,7 @@ class ParquetInputTest {
         List<Map<String, ?>> rows = read(sample(name));
 
         assertThat(rows).hasSize(2).last().isEqualTo(Map.of());
-        assertThat(ColumnValues.row(rows.get(0), schema))
+        assertThat(new ColumnValues(schema).row(rows.get(0)))
                 .containsExactly(
                         true,
                         -128,
@@ -90,22 +90,23 @@ class ParquetInputTest {
         Map<String, ?> row =
                 Map.of(name, Objects.requireNonNull(read(sample("usual")).get(0).get(name)));
 
-        assertThatThrownBy(() -> ColumnValues.row(row, schema(column))).hasMessageContaining("in column '%s'", name);
+        assertThatThrownBy(() -> new ColumnValues(schema(column)).row(row))
+                .hasMessageContaining("in column '%s'", name);
     }
 
     @Test
     void sparksTimesFitBothKindsOfTimestamp() throws IOException {
         Map<String, ?> row = read(sample("int96")).get(0);
 
-        assertThat(ColumnValues.row(row, schema("at:timestamptz"))).containsExactly(MOMENT);
-        assertThat(ColumnValues.row(row, schema("at:timestamp"))).containsExactly(LOCAL);
+        assertThat(new ColumnValues(schema("at:timestamptz")).row(row)).containsExactly(MOMENT);
+        assertThat(new ColumnValues(schema("at:timestamp")).row(row)).containsExactly(LOCAL);
     }
 
     @Test
     void nanosecondsAreNotCutOff() throws IOException {
         Map<String, ?> row = read(sample("nanos")).get(0);
 
-        assertThatThrownBy(() -> ColumnValues.row(row, schema("at:timestamptz")))
+        assertThatThrownBy(() -> new ColumnValues(schema("at:timestamptz")).row(row))
                 .hasMessageContainingAll("'at'", "whole microseconds");
     }
 

@@ -1,0 +1,79 @@
+package io.fedcat.workers.input;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * How databases and spreadsheets export values, where that has one meaning. Only a user's input is read so: a log's records must read the
+ * same in every release.
+ */
+final class Spellings {
+    private static final Pattern SHORT_OFFSET =
+            Pattern.compile("(.{1,40}:\\d\\d(?:\\.\\d+)?) ?([+-]\\d\\d):?(\\d\\d)?");
+    private static final Pattern NAMED_UTC = Pattern.compile(" ?(UTC|GMT)$");
+    private static final ObjectWriter JSON = new JsonMapper().writer();
+
+    private Spellings() {}
+
+    /** The value in the form that {@link io.fedcat.stores.row.Values#fit} takes, or as it is. */
+    static Object usual(Object value, ScalarType type) {
+        if (!(value instanceof String text)) {
+            boolean isJson = value instanceof Map || value instanceof List;
+            return isJson && type.kind() == ColumnType.Kind.STRING ? json(value) : value;
+        }
+        return switch (type.kind()) {
+            case BOOLEAN -> truth(text.strip());
+            case TIMESTAMPTZ -> withOffset(text.strip());
+            // No base64 has a backslash.
+            case BINARY -> text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : text;
+            case STRING -> text;
+            default -> text.strip();
+        };
+    }
+
+    /** How to write a value of a type whose text has other usual forms, which may have two meanings. It is empty for any other. */
+    static String advice(ScalarType type) {
+        return switch (type.kind()) {
+            case INT, LONG, FLOAT, DOUBLE, DECIMAL ->
+                ". Write numbers without units or separators of thousands, and with a decimal point";
+            case DATE -> ". Write it as 2027-01-31";
+            case TIME -> ". Write it as 16:30:00";
+            case TIMESTAMP -> ". Write it without an offset, as 2027-01-31 16:30:00";
+            case TIMESTAMPTZ -> ". Write it with an offset, as 2027-01-31 16:30:00+01:00";
+            default -> "";
+        };
+    }
+
+    private static String truth(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "1" -> "true";
+            case "false", "f", "no", "0" -> "false";
+            default -> text;
+        };
+    }
+
+    private static String withOffset(String text) {
+        Matcher parts = SHORT_OFFSET.matcher(text);
+        return parts.matches()
+                ? parts.group(1) + parts.group(2) + ":" + Objects.requireNonNullElse(parts.group(3), "00")
+                : NAMED_UTC.matcher(text).replaceFirst("Z");
+    }
+
+    private static String json(Object value) {
+        try {
+            return JSON.writeValueAsString(value);
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("expected a string; found what is no JSON", e);
+        }
+    }
+}
