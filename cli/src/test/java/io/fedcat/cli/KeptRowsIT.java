@@ -61,8 +61,17 @@ class KeptRowsIT {
     }
 
     private static void beforeTheOlderBackup() throws IOException {
-        for (String table :
-                List.of("older_first", "twice", "smaller", "relocated", "upgraded", "long_record", "damaged")) {
+        for (String table : List.of(
+                "older_first",
+                "twice",
+                "smaller",
+                "relocated",
+                "upgraded",
+                "long_record",
+                "damaged",
+                "lost_column",
+                "detached",
+                "resumed")) {
             create(table, true);
         }
         ingest("older_first", "rows", 1, 10);
@@ -71,6 +80,7 @@ class KeptRowsIT {
         ingest("upgraded", "rows", 1, 100);
         ingest("long_record", "rows", 9, 9);
         ingest("damaged", "log", 1, 2);
+        run("schema add-column t.lost_column volume float").text();
         create("renamed", false);
         ingest("renamed", "log", 1, 10);
         toFiles("renamed", "log");
@@ -95,6 +105,11 @@ class KeptRowsIT {
         run("correct t.upgraded --key id=7 --set note=paid").text();
         run("correct t.upgraded --key id=8 --delete").text();
         run("correct t.upgraded --key id=150 --delete").text();
+        run("schema add-column t.lost_column port string").text();
+        run("schema widen-column t.lost_column volume double").text();
+        String csv = "id,note,port,volume\n1,sent,Oslo,\n2,sent,,0.1\n3,sent,,0.123456789012\n";
+        run("ingest t.lost_column", write(csv, ".csv")).text();
+        ingest("detached", "rows", 1, 3);
         ingest("damaged", "rows", 3, 4);
         toFiles("damaged", "rows");
         Files.writeString(dataFiles("damaged").get(0), "no longer Parquet");
@@ -198,8 +213,8 @@ class KeptRowsIT {
 
         assertThat(inQuarantine.get("rows").asInt()).isEqualTo(52);
         assertThat(ids("upgraded")).isEqualTo(numbers(1, 149));
-        assertThat(rowsIn(export.resolve("other"))).containsExactly("7 paid", "150 sent");
-        assertThat(rowsIn(export.resolve("deleted"))).containsExactly("8 sent");
+        assertThat(rowsIn(export.resolve("other"), "note")).containsExactly("7 paid", "150 sent");
+        assertThat(rowsIn(export.resolve("deleted"), "note")).containsExactly("8 sent");
         // The ingest has moved the lane's later versions into a copy. The rows have their old origins again.
         exportAndIngest("upgraded", 0);
         run("backup export t.upgraded", export).assertFailed(ExitCode.REFUSED, "new or empty");
@@ -217,6 +232,53 @@ class KeptRowsIT {
 
         run("ingest t.long_record --source rows", export.resolve("missing")).text();
         assertThat(ids("long_record")).isEqualTo("9");
+    }
+
+    @Test
+    void valuesThatOnlyALogsRecordsHaveAreExportedAndCounted() {
+        run("backup check t.lost_column").text();
+        run("publisher t.lost_column --once").text();
+        toFiles("lost_column", "log");
+        run("backup discard t.lost_column --yes").assertFailed(ExitCode.REFUSED, "--give-up 2");
+
+        Path other = exportAndIngest("lost_column", 0).resolve("other");
+
+        assertThat(rowsIn(other, "port")).containsExactly("1 Oslo", "3 null");
+        assertThat(rowsIn(other, "volume")).containsExactly("1 null", "3 0.123456789012");
+    }
+
+    @Test
+    void theLaterRowsOfAStoreThatWasJustDetachedAreExported() {
+        run("backup check t.detached").text();
+        run("pin take before-the-detach --ttl 10m").text();
+        try {
+            run("table detach t.detached rows").text();
+            Path export = fresh();
+
+            run("backup export t.detached", export).text();
+
+            assertThat(rowsIn(export.resolve("missing"), "note")).containsExactly("1 sent", "2 sent", "3 sent");
+        } finally {
+            run("pin release before-the-detach").text();
+        }
+    }
+
+    @Test
+    void aLostRowIsMissingOnceThoughItsLogHasAnotherNameNow() throws IOException {
+        run("backup check t.resumed").text();
+        ingest("resumed", "log", 1, 3);
+        run("mover t.resumed --once --from log --to rows --leave 0s").text();
+        toFiles("resumed", "rows");
+        Files.delete(dataFiles("resumed").get(0));
+        run("salvage t.resumed --accept-loss").text();
+        run("table detach t.resumed log").text();
+        String next =
+                "{name: next, kind: log, lanes: 1, location: '%s', start: [3]}".formatted(place("resumed", "log"));
+        run("table attach t.resumed -f", write(next, ".yaml")).text();
+
+        exportAndIngest("resumed", 3);
+
+        assertThat(ids("resumed")).isEqualTo("1 2 3");
     }
 
     @Test
@@ -257,10 +319,10 @@ class KeptRowsIT {
         }
     }
 
-    private static List<String> rowsIn(Path directory) {
+    private static List<String> rowsIn(Path directory, String column) {
         try (Stream<Path> files = Files.list(directory)) {
             return files.flatMap(ParquetFiles.load()::read)
-                    .map(row -> row.get("id") + " " + row.get("note"))
+                    .map(row -> row.get("id") + " " + row.get(column))
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

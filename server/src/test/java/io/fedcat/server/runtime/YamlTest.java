@@ -43,7 +43,8 @@ class YamlTest {
 
     @Test
     void aTypeThatACommaCutsInTwoIsRefusedWithItsCause() {
-        assertThatThrownBy(() -> table(TABLE.replace("long", "decimal(10,2)"))).hasMessageContainingAll("line 2", "Quote");
+        assertThatThrownBy(() -> table(TABLE.replace("long", "decimal(10,2)")))
+                .hasMessageContainingAll("line 2", "Quote");
     }
 
     @Test

@@ -46,6 +46,13 @@ public enum InputFormat {
     private static final int BYTE_ORDER_MARK = 0xFEFF;
     private static final Pattern OTHER_SEPARATOR = Pattern.compile("[;\\t|]");
 
+    /** Not the model's rules, which allow no null among a map's values. */
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .addModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()))
+            .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
+            .build();
+
     private record Line<T>(int number, T value) {}
 
     /** Each row's values by column name. The stream throws {@link CatalogException}, naming the line, on bad syntax. */
@@ -59,15 +66,17 @@ public enum InputFormat {
 
     /** As {@link #rows}, into records. */
     public static <T> Stream<T> jsonLines(InputStream input, Class<T> type) {
-        // Not the model's rules, which allow no null among a map's values.
-        ObjectReader json = JsonMapper.builder()
-                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .addModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()))
-                .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
-                .build()
-                .readerFor(type);
-        MappingIterator<T> values = open(json, input);
+        MappingIterator<T> values = open(JSON.readerFor(type), input);
         return lines(values).map(Line::value);
+    }
+
+    /** One of {@link #JSON_LINES}. */
+    public static Map<String, ?> jsonObject(String line) {
+        try {
+            return JSON.readerFor(Map.class).readValue(line);
+        } catch (IOException e) {
+            throw explain(e);
+        }
     }
 
     /** Blank lines are skipped here: Jackson's own way also strips the spaces that a row begins with. */

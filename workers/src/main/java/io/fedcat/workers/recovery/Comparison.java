@@ -1,5 +1,6 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -15,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +44,11 @@ final class Comparison {
 
     Comparison(KeptData data) {
         this.data = data;
-        this.columns = new ExportColumns(data.table(), data.restores());
+        this.columns = new ExportColumns(
+                data.table(),
+                data.restores().stream()
+                        .map(RestoreList.Restore::version)
+                        .collect(Collectors.toCollection(TreeSet::new)));
         this.keys = columns.keys();
         this.logs = data.table().stream()
                 .flatMap(table -> table.sources().stream())
@@ -64,7 +70,7 @@ final class Comparison {
     void run(BiConsumer<Verdict, RowCopy> found) throws IOException {
         try (Spill copies = new Spill()) {
             Sieve origins = new Sieve();
-            data.read(mapping -> collector(mapping, copies, origins));
+            new KeptReader(data).read(mapping -> collector(mapping, copies, origins));
             if (copies.count() == 0) {
                 return;
             }

@@ -15,20 +15,16 @@ import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.Field;
-import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
@@ -36,11 +32,8 @@ import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,10 +45,11 @@ final class KeptData implements AutoCloseable {
     private final Retention retention;
     private final Optional<Table> table;
     private final Stores stores;
+    private final boolean isQuarantined;
     private final List<Place> places = new ArrayList<>();
 
     /** @param departed is empty for a source that the table has */
-    private record Place(
+    record Place(
             String source, Store store, LaneBounds lanes, List<Field> mapping, Optional<Retention.Departed> departed) {}
 
     /** It works in quarantine too. */
@@ -83,6 +77,7 @@ final class KeptData implements AutoCloseable {
         this.cut = unless(
                 Set.of(ErrorCode.UNKNOWN_TABLE), () -> CutSource.newest(catalog).take(List.of(name)));
         this.table = cut.map(held -> held.cut().tables().get(0));
+        this.isQuarantined = known.isEmpty() && table.isPresent();
         try {
             addPresentSources();
             for (Retention.Departed source : retention.departed()) {
@@ -175,11 +170,26 @@ final class KeptData implements AutoCloseable {
         return stores;
     }
 
-    /** The first versions of the restores that the catalog has come through. */
-    NavigableSet<Long> restores() {
-        return await(context.client().cluster().restores(null)).restores().stream()
-                .map(RestoreList.Restore::version)
-                .collect(Collectors.toCollection(TreeSet::new));
+    TableName name() {
+        return context.table();
+    }
+
+    boolean isQuarantined() {
+        return isQuarantined;
+    }
+
+    Retention retention() {
+        return retention;
+    }
+
+    /** The stores that a discard acts on. */
+    List<Place> places() {
+        return places;
+    }
+
+    /** Those that the catalog has come through. */
+    List<RestoreList.Restore> restores() {
+        return await(context.client().cluster().restores(null)).restores();
     }
 
     /** The names of the sources that the table has or had. It is empty for a dropped table. */
@@ -192,94 +202,11 @@ final class KeptData implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private List<RowCounts.FormerSource> formerSources() {
+    List<RowCounts.FormerSource> formerSources() {
         return new TableClient(context)
                 .rowCounts()
                 .map(RowCounts::formerSources)
                 .orElse(List.of());
-    }
-
-    /**
-     * Reads all that a {@link #discard} would let a collector free. After a salvage that includes what has been handed off, which may
-     * be the last copy of the rows that were given up.
-     *
-     * @param into gives the receiver for a store with this mapping
-     */
-    void read(Function<List<Field>, KeptRows> into) {
-        boolean isSalvaged = places.stream().anyMatch(place -> place.store().isSalvaged());
-        for (Place place : places) {
-            if (place.departed().isPresent() && !isSalvaged && keptIn(place).isEmpty()) {
-                continue;
-            }
-            List<Field> mapping =
-                    place.departed().isPresent() ? freshMapping(place.departed().get()) : place.mapping();
-            if (place.store() instanceof RowStore rows) {
-                rows.readKept(place.lanes(), isSalvaged, into.apply(mapping));
-            } else if (place.store() instanceof FileStore files) {
-                FileBounds shown = table.flatMap(present -> present.find(place.source()))
-                        .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
-                        .filter(source -> place.departed()
-                                .filter(gone -> gone.tableId() != table.get().id())
-                                .isEmpty())
-                        .map(Source::files)
-                        .orElse(new FileBounds(null, List.of()));
-                files.readKept(
-                        shown,
-                        place.departed().map(gone -> gone.lastToken() + 1).orElse(0L),
-                        into.apply(mapping));
-            } else if (place.store() instanceof LogStore log) {
-                // A record's values are read as the table's columns, so they go by name.
-                readRecords(place, log, isSalvaged, into.apply(List.of()));
-            }
-        }
-    }
-
-    private void readRecords(Place place, LogStore log, boolean isSalvaged, KeptRows into) {
-        if (place.departed().isEmpty()) {
-            Table present = table.orElseThrow();
-            Source source = present.source(place.source());
-            LaneVector start = source.lanes().start();
-            if (isSalvaged || !log.kept().isEmpty()) {
-                // The records that a restore keeps stay in the table, and a collector looks for those that have left it
-                // since.
-                LaneVector from = isSalvaged
-                        ? Tenancy.of(present, source).attachedAt(retention)
-                        : log.keptFrom(start.size(), false);
-                new KeptRecords(present, source, log, formerSources(), into).read(from, start);
-            }
-            return;
-        }
-        Retention.Departed gone = place.departed().get();
-        boolean isStillRead = table.isPresent()
-                && !Tenancy.of(retention.catalogId(), context.table(), gone)
-                        .retainedBy(retention)
-                        .isEmpty();
-        if (isStillRead || (!isSalvaged && log.kept().isEmpty())) {
-            return;
-        }
-        try {
-            LaneVector ends = log.ends(1);
-            LaneVector from = isSalvaged ? LaneVector.zeros(ends.size()) : log.keptFrom(ends.size(), true);
-            List<Field> mapping = freshMapping(gone);
-            if (!mapping.isEmpty()) {
-                Source source = new Source(gone.source(), gone.kind(), gone.location(), 0, mapping, LaneBounds.NONE);
-                new KeptRecords(table.orElseThrow(), source, log, formerSources(), into).read(from, ends);
-            } else if (!from.hasReached(ends)) {
-                into.unreadable(
-                        gone.location(), "its table was dropped, so nothing says what the columns of its records are");
-            }
-        } catch (StoreException e) {
-            into.unreadable(gone.location(), String.valueOf(e.getMessage()));
-        }
-    }
-
-    /** The catalog forgets the mapping of a source that has departed. Only a log's and a row store's fields say too little without one. */
-    private List<Field> freshMapping(Retention.Departed gone) {
-        return table.filter(present -> present.id() == gone.tableId()).stream()
-                .flatMap(present -> present.schema().columns().stream())
-                .filter(column -> gone.kind() != SourceKind.FILES)
-                .map(column -> new Field(column.id(), Source.freshField(gone.kind(), 0, column), 0, true))
-                .toList();
     }
 
     /** @param compared what was {@linkplain #list listed} before the rows were read */
@@ -322,7 +249,7 @@ final class KeptData implements AutoCloseable {
                 .forEach(log -> stores.log(present, log).noteCheckedForCopies(log.lanes()));
     }
 
-    private List<String> keptIn(Place place) {
+    List<String> keptIn(Place place) {
         Optional<String> forgotten =
                 place.departed().flatMap(source -> ConfirmedRows.forgottenIn(place.store(), source, retention));
         return Stream.concat(place.store().kept().stream(), forgotten.stream()).toList();

@@ -1,7 +1,10 @@
 package io.fedcat.workers.recovery;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts.FormerSource;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -11,20 +14,92 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.Stamp;
+import io.fedcat.workers.input.InputFormat;
 import io.fedcat.workers.origin.FittingRows;
+import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads a log's records for a comparison. A log keeps no copies, so these are the records that only a discard lets collectors trim. */
 record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> formerSources, KeptRows into) {
-    /**
-     * @param from for each lane, or for the first of them
-     * @param to for each lane
-     */
+    /** Reads records as the table's columns, so their values go by name. */
     void read(LaneVector from, LaneVector to) {
         Projection columns = Projection.all(table, log);
+        read(
+                from,
+                to,
+                columns,
+                record -> IntStream.range(0, columns.size())
+                        .mapToObj(i ->
+                                new KeptRows.Value("", columns.columns().get(i).name(), record.get(i)))
+                        .toList());
+    }
+
+    /**
+     * Reads the records that were ingested under a schema which a restore has lost, with all of their keys. The table shows them, but
+     * without the values of lost columns, and no mover copies those.
+     */
+    void readOfLostSchemas(List<RestoreList.Restore> restores, LaneVector from, LaneVector to) {
+        Set<String> floats = IntStream.range(0, log.mapping().size())
+                .filter(i -> table.schema().columns().get(i).type().kind() == ColumnType.Kind.FLOAT)
+                .mapToObj(i -> log.mapping().get(i).name())
+                .collect(Collectors.toSet());
+        read(from, to, Projection.ofIngested(table, log), record -> {
+            if (!(record.get(0) instanceof String json)) {
+                return List.of();
+            }
+            Map<String, ?> byKey = parse(json);
+            long schemaId = new Stamp(String.valueOf(byKey.remove(Stamp.KEY))).schemaIdIn(table);
+            return restores.stream().noneMatch(lost -> lost.backupVersion() < schemaId && schemaId < lost.version())
+                    ? List.of()
+                    : byKey.entrySet().stream()
+                            .filter(value -> value.getValue() != null)
+                            .map(value -> new KeptRows.Value(
+                                    value.getKey(),
+                                    value.getKey(),
+                                    valueOf(value.getValue(), floats.contains(value.getKey()))))
+                            .toList();
+        });
+    }
+
+    /** Any producer may write a stamp, and then something that no ingest would. */
+    private static Map<String, ?> parse(String json) {
+        try {
+            return InputFormat.jsonObject(json);
+        } catch (CatalogException notAnIngests) {
+            return new HashMap<>();
+        }
+    }
+
+    /** A fraction stays text, which fits a column as it does for any reader. But a float that was widened would then be rounded. */
+    private static Object valueOf(Object json, boolean isFloat) {
+        if (json instanceof Integer || json instanceof Long) {
+            return ((Number) json).longValue();
+        }
+        boolean isWider = isFloat
+                && json instanceof BigDecimal number
+                && (Float.isInfinite(number.floatValue())
+                        || new BigDecimal(Float.toString(number.floatValue())).compareTo(number) != 0);
+        if (isWider) {
+            return ((Number) json).doubleValue();
+        }
+        return json instanceof Boolean ? json : json.toString();
+    }
+
+    /**
+     * @param from for each lane, or for the first of them
+     * @param valuesOf gives none for a record that is not wanted
+     */
+    private void read(
+            LaneVector from, LaneVector to, Projection columns, Function<Row, List<KeptRows.Value>> valuesOf) {
         LaneVector first = store.firstPositions(to.size());
         for (int lane = 0; lane < to.size(); lane++) {
             String place = log.name() + "/" + lane;
@@ -33,7 +108,7 @@ record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> f
                 FittingRows.readEach(
                         LaneRange.of(lane, Math.min(start, to.get(lane)), to.get(lane)),
                         range -> store.read(range, columns),
-                        record -> add(place, record, columns),
+                        record -> add(place, record.origin(), valuesOf.apply(record)),
                         tooLong -> into.unreadable(place, String.valueOf(tooLong.getMessage())));
             } catch (MissingDataException e) {
                 into.unreadable(place, String.valueOf(e.getMessage()));
@@ -41,13 +116,11 @@ record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> f
         }
     }
 
-    private void add(String place, Row record, Projection columns) {
-        List<KeptRows.Value> values = IntStream.range(0, columns.size())
-                .mapToObj(i -> new KeptRows.Value(
-                        columns.fields().get(i).name(), columns.columns().get(i).name(), record.get(i)))
-                .toList();
-        // A record is older than any other copy of its row.
-        into.add(new KeptRows.Kept(place, originOf(record.origin()), 0, 0, false, values));
+    private void add(String place, Origin origin, List<KeptRows.Value> values) {
+        if (!values.isEmpty()) {
+            // A record is older than any other copy of its row.
+            into.add(new KeptRows.Kept(place, originOf(origin), 0, 0, false, values));
+        }
     }
 
     /** A record entered the table under the name that its log had then, and its other copies have that name. */

@@ -14,6 +14,7 @@ import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -151,6 +152,7 @@ public final class JsonRecords {
     }
 
     private final Projection projection;
+    private final boolean wantsWholeRecords;
     private final Shortcut[] shortcuts;
 
     private final Map<String, Integer> columnByKey = new HashMap<>();
@@ -160,6 +162,7 @@ public final class JsonRecords {
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
+        this.wantsWholeRecords = projection.fields().equals(List.of(Projection.WHOLE_RECORD));
         this.shortcuts =
                 projection.types().stream().map(JsonRecords::shortcutFor).toArray(Shortcut[]::new);
         for (int i = 0; i < projection.size(); i++) {
@@ -193,6 +196,9 @@ public final class JsonRecords {
         } catch (IOException e) {
             String detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.toString();
             throw projection.misfit(lane, position, "expected JSON; " + detail);
+        }
+        if (wantsWholeRecords) {
+            record.own[0] = stamp == null ? null : new String(bytes, offset, length, StandardCharsets.UTF_8);
         }
         record.end(stamp);
         batch.countRead(length);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * the table's through {@link #fit}, for movers and queries alike. That is why a hand-off can change no row.
  */
 public final class Projection {
+    /** No column has the id 0. */
+    static final Field WHOLE_RECORD = new Field(0, "fedcat:record", 0, true);
+
     private static final ScalarType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
 
     /** Stands for a value that a decoder has set in its batch already, because it fits as it is. */
@@ -66,6 +69,12 @@ public final class Projection {
     public static Projection ofStamp(Table table, Source log) {
         Column stamp = new Column(0, Stamp.KEY, ColumnType.of(ColumnType.Kind.STRING), false);
         return new Projection(table, log, List.of(stamp), List.of(new Field(stamp.id(), Stamp.KEY, 0, true)));
+    }
+
+    /** No column, but each record that has a {@link Stamp} as its JSON text, and null for any other. */
+    public static Projection ofIngested(Table table, Source log) {
+        Column whole = new Column(0, Stamp.KEY, ColumnType.of(ColumnType.Kind.STRING), false);
+        return new Projection(table, log, List.of(whole), List.of(WHOLE_RECORD));
     }
 
     public long schemaId() {

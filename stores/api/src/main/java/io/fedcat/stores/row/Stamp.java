@@ -46,6 +46,11 @@ public record Stamp(String text) {
         return text.endsWith("/" + batch);
     }
 
+    /** The id of the schema that the record was written under, or the largest number if that was not this table's. */
+    public long schemaIdIn(Table table) {
+        return schemaId(prefix(table.catalogId(), table.id()));
+    }
+
     /** Whether it tells which of this table's columns the record was written for. */
     public boolean isOf(Table table) {
         return schemaId(prefix(table.catalogId(), table.id())) != Long.MAX_VALUE;

@@ -58,11 +58,14 @@ final class KeptVersionReader {
                 copies.add(name);
             }
         }
-        readDeletions(VERSIONS, VERSIONS, salvages);
+        // Any later one of this catalog's was abandoned, or came after the cut.
+        String upToShown = laterToo ? "" : " AND d.fedcat_since <= " + shown.revision();
+        String meant = "d.fedcat_since NOT IN (%s)".formatted(salvages);
+        readDeletions(VERSIONS, VERSIONS, meant + upToShown);
         for (String copy : copies) {
             readVersions(copy, "1 = 1");
-            readDeletions(copy, copy, salvages);
-            readDeletions(copy, VERSIONS, salvages);
+            readDeletions(copy, copy, meant);
+            readDeletions(copy, VERSIONS, meant);
         }
     }
 
@@ -71,10 +74,10 @@ final class KeptVersionReader {
     }
 
     /** A deleted row has no origin, so each deletion is given as the versions that were at its position before. */
-    private void readDeletions(String ofDeletions, String ofRows, CharSequence salvages) throws SQLException {
+    private void readDeletions(String ofDeletions, String ofRows, String condition) throws SQLException {
         String rest = """
                 JOIN %s d ON d.fedcat_position = v.fedcat_position AND d.fedcat_since > v.fedcat_since
-                WHERE d.fedcat_origin_source IS NULL AND v.fedcat_origin_source IS NOT NULL AND d.fedcat_since NOT IN (%s)""".formatted(Fields.quote(ofDeletions), salvages);
+                WHERE d.fedcat_origin_source IS NULL AND v.fedcat_origin_source IS NOT NULL AND %s""".formatted(Fields.quote(ofDeletions), condition);
         read(ofRows, "d.fedcat_since", rest, true);
     }
 

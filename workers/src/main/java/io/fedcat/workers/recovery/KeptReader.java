@@ -1,0 +1,170 @@
+package io.fedcat.workers.recovery;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Store;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.recovery.KeptData.Place;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Reads all that a discard would let a collector free. After a salvage that includes what has been handed off, which may be the last
+ * copy of the rows that were given up.
+ */
+final class KeptReader {
+    private final KeptData data;
+    private final Optional<Table> table;
+    private final Retention retention;
+
+    KeptReader(KeptData data) {
+        this.data = data;
+        this.table = data.table();
+        this.retention = data.retention();
+    }
+
+    /** @param into gives the receiver for a store with this mapping */
+    void read(Function<List<Field>, KeptRows> into) {
+        List<Place> places = new ArrayList<>(data.places());
+        SortedMap<String, String> silent = new TreeMap<>();
+        for (Retention.Departed source : leaving()) {
+            try {
+                Store store = data.stores().open(retention.catalogId(), data.name(), source);
+                // A dead store is often why a source was detached.
+                var unused = store.kept();
+                places.add(new Place(source.source(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
+            } catch (StoreException e) {
+                silent.put(source.location(), String.valueOf(e.getMessage()));
+            }
+        }
+        boolean isSalvaged = places.stream().anyMatch(place -> place.store().isSalvaged());
+        if (isSalvaged) {
+            // Otherwise such a store's own marks keep it, and this discard does not touch those.
+            silent.forEach(into.apply(List.of())::unreadable);
+        }
+        // The logs come last, since their records do not say which types the lost columns had.
+        places.sort(Comparator.comparing(place -> place.store() instanceof LogStore));
+        for (Place place : places) {
+            if (place.departed().isEmpty()) {
+                readPresent(place, isSalvaged, into.apply(place.mapping()));
+            } else if (isSalvaged || !data.keptIn(place).isEmpty()) {
+                readDeparted(
+                        place,
+                        isSalvaged,
+                        into.apply(freshMapping(place.departed().get())));
+            }
+        }
+    }
+
+    /** The sources that were detached or dropped, but that have not departed, since the horizon has not passed that. */
+    private List<Retention.Departed> leaving() {
+        return retention.stores().stream()
+                .filter(store -> presentSource(store.tableId(), store.source()).isEmpty())
+                .filter(store -> store.snapshots().stream().noneMatch(Snapshot::wasAttached))
+                .map(store -> new Retention.Departed(
+                        retention.version(),
+                        retention.lastToken(),
+                        store.tableId(),
+                        store.source(),
+                        store.kind(),
+                        store.location()))
+                .distinct()
+                .toList();
+    }
+
+    private Optional<Source> presentSource(long tableId, String name) {
+        return table.filter(present -> present.id() == tableId).flatMap(present -> present.find(name));
+    }
+
+    private void readPresent(Place place, boolean isSalvaged, KeptRows into) {
+        Table present = table.orElseThrow();
+        Source source = present.source(place.source());
+        if (place.store() instanceof RowStore rows) {
+            rows.readKept(source.lanes(), isSalvaged, into);
+        } else if (place.store() instanceof FileStore files) {
+            files.readKept(source.files(), 0, into);
+        } else if (place.store() instanceof LogStore log) {
+            KeptRecords records = new KeptRecords(present, source, log, data.formerSources(), into);
+            LaneVector start = source.lanes().start();
+            boolean keeps = !log.kept().isEmpty();
+            if (isSalvaged) {
+                records.read(Tenancy.of(present, source).attachedAt(retention), start);
+            } else if (keeps) {
+                // The records that a restore keeps stay in the table, and a collector looks for those that have left it
+                // since.
+                records.read(log.keptFrom(start.size(), false), start);
+            }
+            if (present.restoredAt() > 0 && (keeps || data.isQuarantined())) {
+                LaneVector ends = log.ends(start.size());
+                records.readOfLostSchemas(
+                        data.restores(), data.isQuarantined() ? start : log.keptFrom(ends.size(), true), ends);
+            }
+        }
+    }
+
+    private void readDeparted(Place place, boolean isSalvaged, KeptRows into) {
+        Retention.Departed gone = place.departed().orElseThrow();
+        if (place.store() instanceof RowStore rows) {
+            rows.readKept(LaneBounds.NONE, isSalvaged, into);
+        } else if (place.store() instanceof FileStore files) {
+            // One that was attached again under its name has the same directory.
+            FileBounds shown = presentSource(gone.tableId(), gone.source())
+                    .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
+                    .map(Source::files)
+                    .orElse(new FileBounds(null, List.of()));
+            files.readKept(shown, gone.lastToken() + 1, into);
+        } else if (place.store() instanceof LogStore log && !isStillRead(gone)) {
+            try {
+                readFormerLog(gone, log, isSalvaged, into);
+            } catch (StoreException e) {
+                into.unreadable(gone.location(), String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    /** Its marks go by the table's name, so they are read with the source that has it now. */
+    private boolean isStillRead(Retention.Departed log) {
+        return Tenancy.of(retention.catalogId(), data.name(), log).retainedBy(retention).stream()
+                .anyMatch(store -> presentSource(store.tableId(), store.source())
+                        .filter(source -> source.location().equals(store.location()))
+                        .isPresent());
+    }
+
+    private void readFormerLog(Retention.Departed gone, LogStore log, boolean isSalvaged, KeptRows into) {
+        LaneVector ends = log.ends(1);
+        LaneVector from = isSalvaged ? LaneVector.zeros(ends.size()) : log.keptFrom(ends.size(), true);
+        List<Field> mapping = freshMapping(gone);
+        if (!mapping.isEmpty()) {
+            Source source = new Source(gone.source(), gone.kind(), gone.location(), 0, mapping, LaneBounds.NONE);
+            new KeptRecords(table.orElseThrow(), source, log, data.formerSources(), into).read(from, ends);
+        } else if (!from.hasReached(ends)) {
+            into.unreadable(
+                    gone.location(), "its table was dropped, so nothing says what the columns of its records are");
+        }
+    }
+
+    /** The catalog forgets the mapping of a source that has departed. A file needs none, since it has its columns' names. */
+    private List<Field> freshMapping(Retention.Departed gone) {
+        return table.filter(present -> present.id() == gone.tableId() && gone.kind() != SourceKind.FILES).stream()
+                .flatMap(present -> present.schema().columns().stream())
+                .map(column -> new Field(column.id(), Source.freshField(gone.kind(), 0, column), 0, true))
+                .toList();
+    }
+}
