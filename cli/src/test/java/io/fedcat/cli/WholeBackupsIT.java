@@ -92,8 +92,7 @@ class WholeBackupsIT {
     void aBackupThatCannotBeWrittenPausesNothingAndReplacesNoNewerOne() throws IOException {
         try (LocalCluster cluster = cluster("original").start()) {
             BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
-            assertThat(table.run("backup create", dir.resolve("absent/backup")).exitCode())
-                    .isNotZero();
+            table.run("backup create", dir.resolve("absent/backup")).assertFailed(ExitCode.FAILED, "no directory");
             assertThat(table.metric("fedcat_backup_version")).isEqualTo(-1);
 
             Path newer = dir.resolve("newer");

@@ -33,8 +33,11 @@ final class BackupFile {
         if (Files.isDirectory(file)) {
             throw ExitCode.USAGE.failure("expected the name of a file; found the directory " + file);
         }
-        try (BackupDraft draft =
-                new BackupDraft(requireNonNull(file.toAbsolutePath().getParent()), "backup-")) {
+        Path directory = requireNonNull(file.toAbsolutePath().getParent());
+        if (!Files.isDirectory(directory)) {
+            throw ExitCode.FAILED.failure("there is no directory " + directory);
+        }
+        try (BackupDraft draft = new BackupDraft(directory, "backup-")) {
             byte[] bytes = take.get();
             draft.write(out -> out.write(bytes));
             Backup backup = read(draft.file());
