@@ -3,6 +3,7 @@ package io.fedcat.server.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.SchemaEdit;
