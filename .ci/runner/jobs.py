@@ -76,7 +76,8 @@ class TestClass(Job):
         pom = ElementTree.parse(self.directory / "pom.xml")
         settings = f"{{*}}build/{{*}}plugins/{{*}}plugin[{{*}}artifactId='maven-{plugin}-plugin']/{{*}}configuration/{{*}}"
         properties = pom.findall(settings + "systemPropertyVariables/*")
-        return pom.findtext(settings + "argLine", "").split() + [f"-D{it.tag.partition('}')[2]}={it.text}" for it in properties]
+        arguments = pom.findtext(settings + "argLine") or pom.findtext("{*}properties/{*}argLine", "")
+        return arguments.split() + [f"-D{it.tag.partition('}')[2]}={it.text}" for it in properties]
 
 
 def lines_of(text: str) -> list[str]:

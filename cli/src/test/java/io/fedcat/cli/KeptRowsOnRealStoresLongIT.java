@@ -75,7 +75,7 @@ class KeptRowsOnRealStoresLongIT {
                 table: t.%s
                 columns: [{name: id, type: long, key: true}, %s]
                 sources:
-                  - {name: log, kind: log, location: "%s?trim=true"}
+                  - {name: log, kind: log, lanes: 2, location: "%s?trim=true"}
                   - {name: rows, kind: rows, lanes: 2, location: "%s/postgres"}
                   - {name: files, kind: files, location: "%s/%1$s"}
                 """.formatted(

@@ -56,7 +56,12 @@ class ElectionsTest {
                             .allMatch(voter -> voter.disk.term() > term
                                     && !voter.raft.timeouts().trustsLeader()));
 
-            group.voters.forEach(voter -> voter.tap = Voter.Tap.NONE);
+            // A candidate saves its term before it asks for votes, so requests of the split term may still be on their
+            // way.
+            group.voters.forEach(voter -> voter.tap =
+                    (request, deliver) -> request instanceof RequestVoteRequest vote && vote.getTerm() == term + 1
+                            ? Voter.lost()
+                            : deliver.get());
 
             eventually(
                     "a leader of a later term",

@@ -22,23 +22,31 @@ import org.objectweb.asm.Type;
  */
 final class Rewriter extends ClassVisitor {
     private static final String REPLACEMENTS = Type.getInternalName(Replacements.class);
-    private static final String SECURE_RANDOM = "java/security/SecureRandom";
+
+    /** A key's hash may differ between JVMs, as an enum's does, so hash tables keep the order of insertion. */
+    private static final Map<String, String> REPEATABLE = Map.of(
+            "java/security/SecureRandom", Type.getInternalName(SeededRandom.class),
+            "java/util/HashSet", "java/util/LinkedHashSet",
+            "java/util/HashMap", "java/util/LinkedHashMap");
+
     private static final Map<String, String> IN_ORDER = Map.of("parallelStream", "stream", "parallel", "sequential");
 
     /** The descriptors of the replacements, by the owner, name and descriptor that they replace. */
     private static final Map<String, String> REPLACED = replaced();
 
     private final String caller;
+    private final String superclass;
 
-    private Rewriter(ClassWriter out, String caller) {
+    private Rewriter(ClassWriter out, String caller, String superclass) {
         super(Opcodes.ASM9, out);
         this.caller = caller;
+        this.superclass = superclass;
     }
 
     static byte[] rewrite(byte[] original) {
         ClassReader in = new ClassReader(original);
         ClassWriter out = new ClassWriter(in, ClassWriter.COMPUTE_MAXS);
-        in.accept(new Rewriter(out, in.getClassName()), 0);
+        in.accept(new Rewriter(out, in.getClassName(), in.getSuperName()), 0);
         return out.toByteArray();
     }
 
@@ -72,8 +80,9 @@ final class Rewriter extends ClassVisitor {
         return REPLACED.get(owner + "." + name + descriptor);
     }
 
-    private static String seeded(String type) {
-        return type.equals(SECURE_RANDOM) ? Type.getInternalName(SeededRandom.class) : type;
+    /** A class that extends one of those types must still call that type's own constructor. */
+    private String seeded(String type) {
+        return type.equals(superclass) ? type : REPEATABLE.getOrDefault(type, type);
     }
 
     private final class Calls extends MethodVisitor {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 
 /** What simulated code gets in place of the JDK's clocks, randomness and threads. If a replay differs, something is missing here. */
 public final class Replacements {
@@ -95,6 +99,11 @@ public final class Replacements {
     @Replaces(Collections.class)
     public static void shuffle(List<?> list) {
         Collections.shuffle(list, new Random(chance().nextLong()));
+    }
+
+    @Replaces(Collectors.class)
+    public static <T> Collector<T, ?, Set<T>> toSet() {
+        return Collectors.toCollection(LinkedHashSet::new);
     }
 
     @Replaces(Math.class)
