@@ -98,10 +98,11 @@ public final class AnyParquetFile implements AutoCloseable {
                         "expected the column '%s' of %s to have single values; found a list, a map or a struct"
                                 .formatted(field.getName(), path));
             }
-            if (!seen.add(field.getName())) {
-                throw new StoreException("expected one column '%s' in %s; found two".formatted(field.getName(), path));
+            String name = FileField.columnNamed(field.getName());
+            if (!seen.add(name)) {
+                throw new StoreException("expected one column '%s' in %s; found two".formatted(name, path));
             }
-            names.add(field.getName());
+            names.add(name);
             fields.add(new PhysicalValues(field));
         }
     }

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** A field of the Parquet files and of the Iceberg schema. Readers go by its id alone. */
 public record FileField(int id, String name, ScalarType type) {
+    private static final String TIME_SUFFIX = "-micros";
+
     /** No column can have one of these names. */
     private static final List<FileField> ORIGIN = List.of(
             new FileField(DataFile.ORIGIN_SOURCE, "origin-source", ColumnType.of(ColumnType.Kind.STRING)),
@@ -38,7 +40,14 @@ public record FileField(int id, String name, ScalarType type) {
     }
 
     String nameInFiles() {
-        return isStoredUnderAnotherName() ? name + "-micros" : name;
+        return isStoredUnderAnotherName() ? name + TIME_SUFFIX : name;
+    }
+
+    /** Undoes {@link #nameInFiles}. */
+    static String columnNamed(String nameInFiles) {
+        return nameInFiles.endsWith(TIME_SUFFIX)
+                ? nameInFiles.substring(0, nameInFiles.length() - TIME_SUFFIX.length())
+                : nameInFiles;
     }
 
     /** The fields of a cached file: one for each column, then the row's lane and position, then its origin. */
