@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +32,8 @@ public final class ColumnValues {
     }
 
     /** The values in their columns' types, by the columns' places in the schema. */
-    public SortedMap<Integer, @Nullable Object> byPlace(Map<String, ?> byName) {
-        SortedMap<Integer, @Nullable Object> values = new TreeMap<>();
+    public NavigableMap<Integer, @Nullable Object> byPlace(Map<String, ?> byName) {
+        NavigableMap<Integer, @Nullable Object> values = new TreeMap<>();
         forEach(byName, values::put);
         return values;
     }
