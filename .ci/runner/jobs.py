@@ -76,7 +76,7 @@ class TestClass(Job):
         pom = ElementTree.parse(self.directory / "pom.xml")
         settings = f"{{*}}build/{{*}}plugins/{{*}}plugin[{{*}}artifactId='maven-{plugin}-plugin']/{{*}}configuration/{{*}}"
         properties = pom.findall(settings + "systemPropertyVariables/*")
-        arguments = pom.findtext(settings + "argLine") or pom.findtext("{*}properties/{*}argLine", "")
+        arguments = pom.findtext(settings + "argLine") or pom.findtext("{*}properties/{*}argLine") or ""
         return arguments.split() + [f"-D{it.tag.partition('}')[2]}={it.text}" for it in properties]
 
 
