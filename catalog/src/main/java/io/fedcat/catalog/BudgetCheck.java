@@ -32,6 +32,9 @@ record BudgetCheck(State before, State after, Rights sender) {
     /** A namespace that is alone gets three quarters of a budget, and the next one three quarters of the rest. */
     private static final int MOST_TIMES_WHAT_IS_LEFT = 3;
 
+    /** More than the shares of neighbours lose to division. */
+    private static final int ROUNDING_BYTES = 8;
+
     private enum Budget {
         DEFINITIONS(
                 "tables, columns, lanes and lately dropped sources",
@@ -98,8 +101,8 @@ record BudgetCheck(State before, State after, Rights sender) {
             Share share = new Share(
                     Budget.CLAIMS,
                     claim.table().namespace(),
-                    capacity.claimBytes(),
-                    Claims.RUN_BYTES * Limits.CLAIMED_RUNS);
+                    capacity.claimBytes(after.level()),
+                    Claims.RUN_BYTES * Limits.claimedRuns(after.level()));
             require(share);
             if (!sender.has(Privilege.WRITE, Scope.ALL)) {
                 requireRoomForNeighbours(share, principal, () -> after.claims().bytesHeldBy(principal));
@@ -129,20 +132,28 @@ record BudgetCheck(State before, State after, Rights sender) {
     private void requireRoomFor(TableName table, Capacity capacity) {
         String namespace = table.namespace();
         Tables tables = after.tables();
-        Share definitions = new Share(
-                Budget.DEFINITIONS,
-                namespace,
-                capacity.definitionBytes(tables.workingState(namespace).total()),
-                Capacity.NO_LIMIT);
-        Share workingState = new Share(
-                Budget.WORKING_STATE,
-                namespace,
-                capacity.workingBytes(tables.definitions(namespace).total()),
-                Capacity.NO_LIMIT);
+        long definitionLimit = capacity.definitionBytes(tables.allWorkingState(), after.level());
+        long workingLimit = capacity.workingBytes(tables.allDefinitions(), after.level());
+        boolean defines =
+                !tables.hasDefinitionsOf(before.tables()) && isScarce(tables.allDefinitions(), definitionLimit);
+        boolean works = isScarce(tables.allWorkingState(), workingLimit);
+        boolean writes = isScarce(after.budgets().historyBytes(), capacity.historyBytes());
+
+        if (!defines && !works && !writes) {
+            return;
+        }
+        Share definitions = new Share(Budget.DEFINITIONS, namespace, definitionLimit, Capacity.NO_LIMIT);
+        Share workingState = new Share(Budget.WORKING_STATE, namespace, workingLimit, Capacity.NO_LIMIT);
         Share history = new Share(Budget.HISTORY, namespace, capacity.historyBytes(), Capacity.NO_LIMIT);
-        require(definitions);
-        require(workingState);
-        require(history);
+        if (defines) {
+            require(definitions);
+        }
+        if (works) {
+            require(workingState);
+        }
+        if (writes) {
+            require(history);
+        }
         Scope whole = new Scope(namespace);
         if (!sender.has(Privilege.WRITE, whole) && !sender.has(Privilege.ALTER, whole)) {
             requireRoomForNeighbours(definitions, table.toString(), () -> tables.definitionsOf(table));
@@ -150,6 +161,11 @@ record BudgetCheck(State before, State after, Rights sender) {
             String principal = sender.identity().principal();
             requireRoomForNeighbours(history, principal, () -> after.budgets().historyOf(principal, namespace));
         }
+    }
+
+    /** While less than half of a budget is in use, nobody can be over a share of it, so no share need be added up. */
+    private static boolean isScarce(long used, long limit) {
+        return 2 * (used + ROUNDING_BYTES) > limit;
     }
 
     private void require(Share share) {

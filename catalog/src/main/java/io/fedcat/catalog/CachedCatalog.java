@@ -1,7 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
-import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.collections.HashTrie;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.snapshot.FrameReader;
@@ -34,10 +34,10 @@ public final class CachedCatalog implements CatalogView {
     private final Clock clock;
     private final Access access;
     private final Restores restores;
-    private final ShardedMap<TableName, CachedTable> tables;
+    private final HashTrie<TableName, CachedTable> tables;
 
     private CachedCatalog(
-            CatalogId id, Clock clock, Access access, Restores restores, ShardedMap<TableName, CachedTable> tables) {
+            CatalogId id, Clock clock, Access access, Restores restores, HashTrie<TableName, CachedTable> tables) {
         this.id = id;
         this.clock = clock;
         this.access = access;
@@ -61,7 +61,7 @@ public final class CachedCatalog implements CatalogView {
         CatalogId id = new CatalogId(header.number());
         Clock clock = CatalogChanges.readClock(header);
         in.useLevel(clock.level());
-        CachedCatalog read = new CachedCatalog(id, clock, Access.read(in), Restores.read(in), ShardedMap.empty());
+        CachedCatalog read = new CachedCatalog(id, clock, Access.read(in), Restores.read(in), HashTrie.empty());
         in.finish();
         return read;
     }

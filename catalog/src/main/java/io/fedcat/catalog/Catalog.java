@@ -105,7 +105,8 @@ public final class Catalog implements CatalogView {
                         fingerprint,
                         decision.outcome(),
                         now.clockMs(),
-                        now.budgets().capacity());
+                        now.budgets().capacity(),
+                        now.level());
         return new Step(
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),
@@ -124,7 +125,8 @@ public final class Catalog implements CatalogView {
                         fingerprint,
                         refusal,
                         now.clockMs(),
-                        now.budgets().capacity());
+                        now.budgets().capacity(),
+                        now.level());
         return new Step(
                 new Catalog(now.with(outcomes)), settled == null ? new Answer.Decided(refusal) : settled, List.of());
     }

@@ -35,6 +35,7 @@ import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -152,17 +153,17 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         if (request.kind() == ClaimKind.EDIT) {
             table.requireEditStore(source);
         }
-        Claims claims = state.claims().grant(request, principal, source, state.clockMs());
+        Claims claims = state.claims().grant(request, principal, table, state.clockMs(), state.level());
         return saved(state.with(claims), new Receipt.Granted(claims.live(claims.lastToken())));
     }
 
     private static Decision renew(State state, List<Long> tokens, Permission permission) {
-        List<Long> ended =
-                tokens.stream().filter(token -> !permission.mayRenew(token)).toList();
-        List<Long> own = ended.isEmpty()
-                ? tokens
-                : tokens.stream().filter(permission::mayRenew).toList();
-        return saved(state.with(state.claims().renew(own, state.clockMs())), new Receipt.Renewed(ended));
+        List<Long> ended = new ArrayList<>(0);
+        List<Long> own = new ArrayList<>(tokens.size());
+        for (Long token : tokens) {
+            (permission.mayRenew(token) ? own : ended).add(token);
+        }
+        return saved(state.with(state.claims().renew(own, state.clockMs())), new Receipt.Renewed(List.copyOf(ended)));
     }
 
     private static Decision takePin(State state, TakePin request, Rights sender) {

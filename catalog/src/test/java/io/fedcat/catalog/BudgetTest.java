@@ -381,7 +381,7 @@ class BudgetTest {
     @ValueSource(strings = {"sandbox.t", "tidewater.scratch"})
     void oneTablesDropsDoNotMakeAnothersStoresForgotten(String table) {
         f.save(new DropTable(EVENTS, f.schemaId()));
-        for (int i = 0; i <= Limits.DEPARTED_SOURCES / 3; i++) {
+        for (int i = 0; i <= Limits.departedSources(f.catalog.level()) / 3; i++) {
             long schemaId = f.submit(create(table, 1)).orThrow().version();
             f.save(new DropTable(TableName.parse(table), schemaId));
         }

@@ -12,6 +12,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.AttachSource;
@@ -149,9 +150,9 @@ class FenceTest {
     @Test
     void theCatalogHoldsOnlySoManyClaimsButATakeoverStillPasses() {
         int[] everyOther = IntStream.range(0, 31_250).map(i -> 2 * i).toArray();
-        Fixture full = new Fixture();
+        Fixture full = new Fixture(FormatLevel.LEVEL_11);
         AcquireClaim last = null;
-        for (int i = 0; i < Limits.CLAIMED_RUNS / everyOther.length; i++) {
+        for (int i = 0; i < Limits.claimedRuns(FormatLevel.LEVEL_11) / everyOther.length; i++) {
             TableName table = new TableName("wide", "t" + i);
             full.save(Fixture.create(table, Limits.LANES_PER_SOURCE));
             last = new AcquireClaim(table, "log", MOVE, LaneSet.of(everyOther), "tester", 1000, true);
@@ -160,5 +161,8 @@ class FenceTest {
 
         assertRefused(full.acquire("log", MOVE, "0", false), ErrorCode.TOO_LARGE, "claims");
         full.submit(requireNonNull(last)).orThrow();
+
+        full.apply(new Command.Tick(full.now(), 0, 0).raisingTo(FormatLevel.LEVEL_12));
+        full.acquire("log", MOVE, "0", false).orThrow();
     }
 }

@@ -8,6 +8,7 @@ import static io.fedcat.model.error.ErrorCode.ID_REUSED;
 import static io.fedcat.model.error.ErrorCode.MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
@@ -85,6 +86,7 @@ class RetryTest {
 
     @Test
     void aMillionLaterOutcomesPushOutTheOldest() {
+        useHeapOf4GiB();
         Request<?> request = new RenewClaims(List.of(f.claim("log", WRITE)));
         f.send(ID, request);
         f.tick(250);
@@ -99,12 +101,18 @@ class RetryTest {
 
     @Test
     void largeOutcomesAreForgottenSooner() {
+        useHeapOf4GiB();
         Request<?> request = new RenewClaims(
                 LongStream.range(-RenewClaims.MAX_TOKENS, 0).boxed().toList());
         f.send(ID, request);
         IntStream.range(0, 2000).forEach(i -> f.submit(request));
 
         assertThat(isForgotten(f.send(ID, request))).isTrue();
+    }
+
+    private void useHeapOf4GiB() {
+        f.capacity = new Capacity(Capacity.NO_LIMIT, 4L << 30, Capacity.NO_LIMIT, Capacity.NO_LIMIT);
+        f.tick(0);
     }
 
     @Test

@@ -41,13 +41,11 @@ public final class Limits {
     public static final int FLOAT_MARKS_PER_LOG = 4 * LANES_PER_SOURCE;
 
     public static final int TABLES_PER_CUT = 128;
-    public static final int CLAIMED_RUNS = 1_000_000;
     public static final int PINS = 10_000;
     public static final int PINS_PER_PRINCIPAL = 1000;
     public static final int ACCESS_KEYS = 100_000;
     public static final int GRANTS = 200_000;
     public static final int PAGE_SIZE = 1000;
-    public static final int DEPARTED_SOURCES = 10_000;
     public static final long DEPARTED_FOR_MS = Duration.ofDays(7).toMillis();
     public static final long TTL_MS = Duration.ofDays(1).toMillis();
 
@@ -55,6 +53,16 @@ public final class Limits {
     public static final int RETIRED_KEYS = 4096;
 
     private Limits() {}
+
+    /** The runs of lanes under all live claims. */
+    public static int claimedRuns(FormatLevel level) {
+        return level.has(FormatLevel.LEVEL_12) ? 8_000_000 : 1_000_000;
+    }
+
+    /** The sources that are remembered for a collector after their drop. */
+    public static int departedSources(FormatLevel level) {
+        return level.has(FormatLevel.LEVEL_12) ? 100_000 : 10_000;
+    }
 
     /** Checks a name of a namespace, table, source or column. These are safe in paths, URLs and SQL. */
     public static String identifier(String what, String name) {

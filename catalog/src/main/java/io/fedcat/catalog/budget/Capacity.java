@@ -1,11 +1,13 @@
 package io.fedcat.catalog.budget;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 
 /**
  * What a majority of the voters can hold. The parts of the heap add up to 48%, so that two catalogs fit while a voter loads
- * a snapshot.
+ * a snapshot. From format level 12 on, tables, claims and outcomes get more of a large heap, since a table is loaded as its bytes,
+ * which take a quarter of its charge.
  *
  * @param roomBytes a voter's usable disk space, and the history that it retains
  * @param maxPinnedBytes the operator's own limit on the history that a pin may hold beyond the retention
@@ -20,6 +22,12 @@ public record Capacity(long roomBytes, long heapBytes, long maxPinnedBytes, long
 
     /** This holds a million outcomes of saved commits. */
     private static final long MAX_OUTCOME_BYTES = 64 << 20;
+
+    /** A heap counts as large by what it has beyond this. */
+    private static final long SMALL_HEAP_BYTES = 4L << 30;
+
+    /** With the rest, this holds a minute's outcomes at 150,000 commits a second. */
+    private static final long MAX_FURTHER_OUTCOME_BYTES = 512 << 20;
 
     /** The other half of the room is for the log, the snapshots, and files that wait to be deleted. */
     public long historyBytes() {
@@ -36,13 +44,22 @@ public record Capacity(long roomBytes, long heapBytes, long maxPinnedBytes, long
     }
 
     /** Working state that has outgrown its own part takes from this one. */
-    public long definitionBytes(long workingInUse) {
-        return heapBytes / 4 - Math.max(0, workingInUse - heapBytes / 32);
+    public long definitionBytes(long workingInUse, FormatLevel level) {
+        return tableBytes(level) - Math.max(0, workingInUse - heapBytes / 32);
     }
 
     /** Working state may also use what the definitions leave free. */
-    public long workingBytes(long definitionsInUse) {
-        return heapBytes / 32 + Math.max(0, heapBytes / 4 - definitionsInUse);
+    public long workingBytes(long definitionsInUse, FormatLevel level) {
+        return heapBytes / 32 + Math.max(0, tableBytes(level) - definitionsInUse);
+    }
+
+    /** A quarter of a small heap, and half of one of 12 GiB or more. */
+    private long tableBytes(FormatLevel level) {
+        return heapBytes / 4 + Math.min(heapBytes / 4, largeBytes(level) / 8 * 3);
+    }
+
+    private long largeBytes(FormatLevel level) {
+        return level.has(FormatLevel.LEVEL_12) ? Math.max(0, heapBytes - SMALL_HEAP_BYTES) : 0;
     }
 
     /** A commit is built before it is charged, and its entry in the history takes a few times as much again. */
@@ -64,16 +81,17 @@ public record Capacity(long roomBytes, long heapBytes, long maxPinnedBytes, long
         return heapBytes / 64;
     }
 
-    public long claimBytes() {
-        return heapBytes / 16;
+    public long claimBytes(FormatLevel level) {
+        return (heapBytes + largeBytes(level)) / 16;
     }
 
     public long grantBytes() {
         return heapBytes / 32;
     }
 
-    public long outcomeBytes() {
-        return Math.min(MAX_OUTCOME_BYTES, heapBytes / 16);
+    public long outcomeBytes(FormatLevel level) {
+        return Math.min(MAX_OUTCOME_BYTES, heapBytes / 16)
+                + Math.min(MAX_FURTHER_OUTCOME_BYTES, largeBytes(level) / 32);
     }
 
     public long pinOutcomeBytes() {

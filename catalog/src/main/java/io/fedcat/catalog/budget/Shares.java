@@ -1,18 +1,56 @@
 package io.fedcat.catalog.budget;
 
+import io.fedcat.catalog.collections.HashTrie;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import java.io.IOException;
 import java.util.Map;
-import org.pcollections.TreePMap;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** What each namespace, or each principal, is charged, usually in bytes, and the sum. */
-public record Shares(TreePMap<String, Long> byNamespace, long total) {
-    public static final Shares NONE = new Shares(TreePMap.empty(), 0);
+/**
+ * What each namespace, or each principal, is charged, usually in bytes, and the sum.
+ *
+ * <p>Every commit adds to several of these, but while a budget has room only their sums are read. So a charge is merely chained
+ * to the value before, and the charges are added up once there are many, or somebody asks for a share.
+ */
+public final class Shares {
+    public static final Shares NONE = new Shares(HashTrie.empty(), 0);
+
+    private static final int LONGEST_CHAIN = 1024;
+
+    private final long total;
+
+    /** The value without the latest charge, or null if this one began with its shares added up. */
+    private final @Nullable Shares earlier;
+
+    private final String charged;
+    private final int chain;
+
+    /** Threads may race to set it, since each would find the same, and a trie's fields are final. */
+    private @Nullable HashTrie<String, Long> addedUp;
+
+    private Shares(HashTrie<String, Long> addedUp, long total) {
+        this(total, null, "", 0);
+        this.addedUp = addedUp;
+    }
+
+    private Shares(long total, @Nullable Shares earlier, String charged, int chain) {
+        this.total = total;
+        this.earlier = earlier;
+        this.charged = charged;
+        this.chain = chain;
+    }
 
     /** What a text takes at most, since a character may take two bytes. */
     public static long bytesOf(String text) {
         return 2L * text.length();
+    }
+
+    public long total() {
+        return total;
     }
 
     /** @param bytes negative for a refund */
@@ -20,21 +58,65 @@ public record Shares(TreePMap<String, Long> byNamespace, long total) {
         if (bytes == 0) {
             return this;
         }
-        long sum = byNamespace.getOrDefault(namespace, 0L) + bytes;
-        return new Shares(sum == 0 ? byNamespace.minus(namespace) : byNamespace.plus(namespace, sum), total + bytes);
+        if (earlier != null && (addedUp != null || chain == LONGEST_CHAIN)) {
+            return new Shares(addedUp(), total).plus(namespace, bytes);
+        }
+        return earlier != null && charged.equals(namespace)
+                ? new Shares(total + bytes, earlier, charged, chain)
+                : new Shares(total + bytes, this, namespace, chain + 1);
     }
 
     public Use useBy(String namespace) {
-        return new Use(total, byNamespace.getOrDefault(namespace, 0L));
+        return new Use(total, Objects.requireNonNullElse(addedUp().get(namespace), 0L));
     }
 
-    void write(FrameWriter out) throws IOException {
+    /** It reads them all. */
+    public NavigableMap<String, Long> byNamespace() {
+        NavigableMap<String, Long> all = new TreeMap<>();
+        addedUp().forEach(all::put);
+        return all;
+    }
+
+    /** Who has the largest share. Of equals, it is the first by name. */
+    public String largest() {
+        String[] largest = {""};
+        long[] most = {Long.MIN_VALUE};
+        addedUp().forEach((namespace, share) -> {
+            if (share > most[0] || (share == most[0] && namespace.compareTo(largest[0]) < 0)) {
+                most[0] = share;
+                largest[0] = namespace;
+            }
+        });
+        return largest[0];
+    }
+
+    private HashTrie<String, Long> addedUp() {
+        HashTrie<String, Long> known = addedUp;
+        if (known != null) {
+            return known;
+        }
+        Shares first = this;
+        while (first.earlier != null) {
+            first = first.earlier;
+        }
+        HashTrie.Editor<String, Long> shares =
+                Objects.requireNonNull(first.addedUp).edit();
+        for (Shares each = this; each.earlier != null; each = each.earlier) {
+            long sum = Objects.requireNonNullElse(shares.get(each.charged), 0L) + each.total - each.earlier.total;
+            shares.set(each.charged, sum == 0 ? null : sum);
+        }
+        known = shares.build();
+        addedUp = known;
+        return known;
+    }
+
+    public void write(FrameWriter out) throws IOException {
         out.items(
-                byNamespace.entrySet(),
+                byNamespace().entrySet(),
                 (item, share) -> item.text(share.getKey()).number(share.getValue()));
     }
 
-    static Shares read(FrameReader in) throws IOException {
+    public static Shares read(FrameReader in) throws IOException {
         Shares read = NONE;
         for (Map.Entry<String, Long> share : in.items(item -> Map.entry(item.text(), item.number()))) {
             read = read.plus(share.getKey(), share.getValue());
@@ -46,12 +128,17 @@ public record Shares(TreePMap<String, Long> byNamespace, long total) {
     Shares scaledDownTo(long most) {
         if (total <= most) {
             return this;
+        } else if (most <= 0) {
+            return NONE;
         }
-        double factor = (double) Math.max(0, most) / total;
-        Shares scaled = NONE;
-        for (Map.Entry<String, Long> share : byNamespace.entrySet()) {
-            scaled = scaled.plus(share.getKey(), (long) (factor * share.getValue()));
-        }
-        return scaled;
+        double factor = (double) most / total;
+        HashTrie.Editor<String, Long> scaled = HashTrie.<String, Long>empty().edit();
+        long[] sum = {0};
+        addedUp().forEach((namespace, share) -> {
+            long smaller = (long) (factor * share);
+            scaled.set(namespace, smaller == 0 ? null : smaller);
+            sum[0] += smaller;
+        });
+        return new Shares(scaled.build(), sum[0]);
     }
 }

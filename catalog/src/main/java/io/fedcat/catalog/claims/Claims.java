@@ -1,11 +1,13 @@
 package io.fedcat.catalog.claims;
 
 import io.fedcat.catalog.budget.Shares;
-import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.collections.HashTrie;
+import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -17,48 +19,57 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
 /** The live claims. One that has ended is simply absent, and its token is never issued again, so it stays ended. */
 public final class Claims {
-    private static final Comparator<Claim> SOONEST_FIRST = (one, other) -> one.expiresAtMs() == other.expiresAtMs()
-            ? Long.compare(one.token(), other.token())
-            : Long.compare(one.expiresAtMs(), other.expiresAtMs());
 
     public static final long RUN_BYTES = 200;
 
     public static final Claims EMPTY = none(0);
 
-    private final ShardedMap<Long, Claim> byToken;
-    private final TreePSet<Claim> byExpiry;
+    /** When to look whether a claim has expired. A renewal leaves this alone, so most looks only set a later one. */
+    private record Look(long atMs, long token) implements Comparable<Look> {
+        static Look at(Claim claim) {
+            return new Look(claim.expiresAtMs(), claim.token());
+        }
+
+        @Override
+        public int compareTo(Look other) {
+            return atMs == other.atMs ? Long.compare(token, other.token) : Long.compare(atMs, other.atMs);
+        }
+    }
+
+    private record Held(Claim claim, Look look) {}
+
+    private final HashTrie<Long, Held> byToken;
+    private final TreePSet<Look> looks;
     private final LaneIndex byLane;
     private final long lastToken;
     private final ClaimCharges charges;
 
     private Claims(
-            ShardedMap<Long, Claim> byToken,
-            TreePSet<Claim> byExpiry,
+            HashTrie<Long, Held> byToken,
+            TreePSet<Look> looks,
             LaneIndex byLane,
             long lastToken,
             ClaimCharges charges) {
         this.byToken = byToken;
-        this.byExpiry = byExpiry;
+        this.looks = looks;
         this.byLane = byLane;
         this.lastToken = lastToken;
         this.charges = charges;
     }
 
     public static Claims none(long lastToken) {
-        return new Claims(
-                ShardedMap.empty(), TreePSet.empty(SOONEST_FIRST), LaneIndex.EMPTY, lastToken, ClaimCharges.NONE);
+        return new Claims(HashTrie.empty(), TreePSet.empty(), LaneIndex.EMPTY, lastToken, ClaimCharges.NONE);
     }
 
     public long lastToken() {
@@ -76,11 +87,14 @@ public final class Claims {
     }
 
     public int size() {
-        return byExpiry.size();
+        return looks.size();
     }
 
-    public Collection<Claim> all() {
-        return byExpiry;
+    /** In an order that depends only on their tokens. */
+    public List<Claim> all() {
+        List<Claim> all = new ArrayList<>(size());
+        byToken.forEach((token, held) -> all.add(held.claim));
+        return all;
     }
 
     /** In the order of their tokens. */
@@ -116,21 +130,23 @@ public final class Claims {
     }
 
     public Claim live(long token) {
-        Claim claim = byToken.get(token);
-        if (claim == null) {
+        Held held = byToken.get(token);
+        if (held == null) {
             throw ErrorCode.CLAIM_ENDED.exception(
                     "expected the token of a live claim; found %d, which %s. Acquire a claim, then read a new cut",
                     token,
                     token < 1 || token > lastToken ? "was never granted" : "expired, was released or was taken over");
         }
-        return claim;
+        return held.claim;
     }
 
     /** Adds a claim under the next token. */
-    public Claims grant(AcquireClaim request, @Nullable String principal, Source source, long clockMs) {
+    public Claims grant(
+            AcquireClaim request, @Nullable String principal, Table table, long clockMs, FormatLevel level) {
+        Source source = table.source(request.source());
         Claim claim = new Claim(
                 lastToken + 1,
-                request.table(),
+                table.name(),
                 source.name(),
                 request.kind(),
                 lanesFor(request, source),
@@ -150,7 +166,7 @@ public final class Claims {
             cleared = cleared.minus(rival);
         }
         Claims granted = cleared.plus(claim);
-        Limits.atMost("runs of lanes under live claims", granted.byLane.size(), Limits.CLAIMED_RUNS);
+        Limits.atMost("runs of lanes under live claims", granted.byLane.size(), Limits.claimedRuns(level));
         return granted;
     }
 
@@ -174,11 +190,11 @@ public final class Claims {
 
     /** Gives those of these claims that are live their full lifetime again. */
     public Claims renew(List<Long> tokens, long clockMs) {
-        ShardedMap<Long, Claim> newByToken = byToken;
-        TreePSet<Claim> newByExpiry = byExpiry;
-        for (long token : tokens) {
-            Claim old = byToken.get(token);
-            if (old != null) {
+        HashTrie.Editor<Long, Held> changed = byToken.edit();
+        for (Long token : tokens) {
+            Held held = changed.get(token);
+            if (held != null) {
+                Claim old = held.claim;
                 Claim renewed = new Claim(
                         token,
                         old.table(),
@@ -189,11 +205,10 @@ public final class Claims {
                         old.ttlMs(),
                         clockMs + old.ttlMs(),
                         old.principal());
-                newByToken = newByToken.plus(token, renewed);
-                newByExpiry = newByExpiry.minus(old).minus(renewed).plus(renewed);
+                changed.set(token, new Held(renewed, held.look));
             }
         }
-        return new Claims(newByToken, newByExpiry, byLane, lastToken, charges);
+        return new Claims(changed.build(), looks, byLane, lastToken, charges);
     }
 
     public Claims release(long token) {
@@ -211,16 +226,28 @@ public final class Claims {
 
     public Claims expire(long clockMs) {
         Claims rest = this;
-        while (!rest.byExpiry.isEmpty() && rest.byExpiry.first().expiresAtMs() <= clockMs) {
-            rest = rest.release(rest.byExpiry.first().token());
+        while (!rest.looks.isEmpty() && rest.looks.first().atMs <= clockMs) {
+            Claim claim = rest.live(rest.looks.first().token);
+            rest = claim.expiresAtMs() <= clockMs ? rest.minus(claim) : rest.lookingAgainAtFirst(claim);
         }
         return rest;
     }
 
-    private Claims plus(Claim claim) {
+    private Claims lookingAgainAtFirst(Claim claim) {
+        Look next = Look.at(claim);
         return new Claims(
-                byToken.plus(claim.token(), claim),
-                byExpiry.plus(claim),
+                byToken.plus(claim.token(), new Held(claim, next)),
+                looks.minusFirst().plus(next),
+                byLane,
+                lastToken,
+                charges);
+    }
+
+    private Claims plus(Claim claim) {
+        Look look = Look.at(claim);
+        return new Claims(
+                byToken.plus(claim.token(), new Held(claim, look)),
+                looks.plus(look),
                 byLane.plus(claim),
                 Math.max(lastToken, claim.token()),
                 charges.plus(claim));
@@ -229,7 +256,7 @@ public final class Claims {
     private Claims minus(Claim claim) {
         return new Claims(
                 byToken.minus(claim.token()),
-                byExpiry.minus(claim),
+                looks.minus(Objects.requireNonNull(byToken.get(claim.token())).look),
                 byLane.minus(claim),
                 lastToken,
                 charges.minus(claim));
@@ -237,21 +264,29 @@ public final class Claims {
 
     public void write(FrameWriter out) throws IOException {
         out.item().number(lastToken);
-        out.items(all(), Values::writeClaim);
+        List<Claim> claims = all();
+        if (!out.level().has(FormatLevel.LEVEL_12)) {
+            claims.sort(Comparator.comparingLong(Claim::expiresAtMs).thenComparingLong(Claim::token));
+        }
+        out.items(claims, Values::writeClaim);
     }
 
     public static Claims read(FrameReader in) throws IOException {
         long lastToken = in.item().number();
         List<Claim> claims = in.items(Values::readClaim);
-        SortedSet<Claim> byExpiry = new TreeSet<>(SOONEST_FIRST);
-        byExpiry.addAll(claims);
+        HashTrie.Editor<Long, Held> byToken = HashTrie.<Long, Held>empty().edit();
+        List<Look> looks = new ArrayList<>(claims.size());
         ClaimCharges charges = ClaimCharges.NONE;
         for (Claim claim : claims) {
+            BrokenInvariant.unless(byToken.get(claim.token()) == null, "each token once", claim);
+            Look look = Look.at(claim);
+            byToken.set(claim.token(), new Held(claim, look));
+            looks.add(look);
             charges = charges.plus(claim);
         }
         return new Claims(
-                ShardedMap.of(claims, Claim::token),
-                TreePSet.fromSortedSet(byExpiry),
+                byToken.build(),
+                InOrder.treeOf(looks, Comparator.naturalOrder()),
                 LaneIndex.of(claims),
                 lastToken,
                 charges);

@@ -1,6 +1,6 @@
 package io.fedcat.catalog.claims;
 
-import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.collections.HashTrie;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -20,8 +20,8 @@ import org.pcollections.TreePMap;
  *
  * @param size the number of runs in all tables
  */
-record LaneIndex(ShardedMap<TableName, TreePMap<Start, Cover>> byTable, int size) {
-    static final LaneIndex EMPTY = new LaneIndex(ShardedMap.empty(), 0);
+record LaneIndex(HashTrie<TableName, TreePMap<Start, Cover>> byTable, int size) {
+    static final LaneIndex EMPTY = new LaneIndex(HashTrie.empty(), 0);
 
     /** A file store has no lanes, and is claimed as if it had one. */
     private static final List<LaneSet.Run> WHOLE_STORE = LaneSet.first(1).runs();
@@ -73,9 +73,13 @@ record LaneIndex(ShardedMap<TableName, TreePMap<Start, Cover>> byTable, int size
     }
 
     static LaneIndex of(List<Claim> claims) {
-        return new LaneIndex(
-                ShardedMap.of(claims, Claim::table, LaneIndex::withRunsOf),
-                claims.stream().mapToInt(claim -> runsOf(claim).size()).sum());
+        HashTrie.Editor<TableName, TreePMap<Start, Cover>> byTable = EMPTY.byTable.edit();
+        int size = 0;
+        for (Claim claim : claims) {
+            byTable.set(claim.table(), withRunsOf(claim, byTable.get(claim.table())));
+            size += runsOf(claim).size();
+        }
+        return new LaneIndex(byTable.build(), size);
     }
 
     LaneIndex plus(Claim claim) {

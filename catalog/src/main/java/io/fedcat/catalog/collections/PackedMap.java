@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * value never looks, so the next value shares the array and the index. Only adding to the same value twice needs a copy.
  */
 public final class PackedMap {
+    private static final int LONGEST_LENGTH = 5;
+
     private final byte[] bytes;
     private final int length;
     private final int count;
@@ -50,11 +52,16 @@ public final class PackedMap {
 
     public byte @Nullable [] get(byte[] key) {
         synchronized (index) {
-            for (int slot = index.home(key); index.offsets[slot] != Index.FREE; slot = index.after(slot)) {
+            for (int slot = index.home(key, 0, key.length);
+                    index.offsets[slot] != Index.FREE;
+                    slot = index.after(slot)) {
                 // A later value may have added entries.
                 if (index.offsets[slot] < length) {
                     ByteReader entry = new ByteReader(bytes, index.offsets[slot], length);
-                    if (Arrays.equals(entry.bytes(), key)) {
+                    int keyLength = entry.upTo(length);
+                    int start = length - entry.remaining();
+                    if (Arrays.equals(bytes, start, start + keyLength, key, 0, key.length)) {
+                        entry.skip(keyLength);
                         return entry.bytes();
                     }
                 }
@@ -74,18 +81,14 @@ public final class PackedMap {
     }
 
     /** @param key one that is not in the map */
-    public PackedMap plus(byte[] key, byte[] value) {
-        byte[] entry = new ByteWriter(key.length + value.length + 16)
-                .bytes(key)
-                .bytes(value)
-                .toArray();
+    public PackedMap plus(byte[] key, ByteWriter value) {
         synchronized (index) {
             boolean newest = index.count == count;
-            int end = length + entry.length;
-            byte[] grown = newest && end <= bytes.length ? bytes : Arrays.copyOf(bytes, end + end / 2);
-            System.arraycopy(entry, 0, grown, length, entry.length);
+            int most = length + key.length + value.size() + 2 * LONGEST_LENGTH;
+            byte[] grown = newest && most <= bytes.length ? bytes : Arrays.copyOf(bytes, most + most / 2);
+            int end = append(grown, append(grown, length, key, key.length), value.array(), value.size());
             if (newest) {
-                index.add(key, length);
+                index.add(index.home(key, 0, key.length), length);
             }
             return newest && !index.isFull()
                     ? new PackedMap(grown, end, count + 1, index)
@@ -93,13 +96,28 @@ public final class PackedMap {
         }
     }
 
+    /** Writes as {@link ByteWriter#bytes} does, and says where that ended. */
+    private static int append(byte[] into, int start, byte[] part, int length) {
+        int at = start;
+        int rest = length;
+        for (; rest > Byte.MAX_VALUE; rest >>>= 7) {
+            into[at++] = (byte) (rest | 0x80);
+        }
+        into[at++] = (byte) rest;
+        System.arraycopy(part, 0, into, at, length);
+        return at + length;
+    }
+
     private static PackedMap indexed(byte[] bytes, int length, int count) {
         Index index = new Index(count);
         ByteReader in = new ByteReader(bytes, 0, length);
         for (int i = 0; i < count; i++) {
             int offset = length - in.remaining();
-            index.add(in.bytes(), offset);
-            in.bytes();
+            int keyLength = in.upTo(in.remaining());
+            in.skip(keyLength);
+            int keyEnd = length - in.remaining();
+            index.add(index.home(bytes, keyEnd - keyLength, keyEnd), offset);
+            in.skipText();
         }
         return new PackedMap(bytes, length, count, index);
     }
@@ -126,8 +144,8 @@ public final class PackedMap {
             return 2 * count >= offsets.length;
         }
 
-        void add(byte[] key, int offset) {
-            int slot = home(key);
+        void add(int home, int offset) {
+            int slot = home;
             while (offsets[slot] != FREE) {
                 slot = after(slot);
             }
@@ -135,10 +153,10 @@ public final class PackedMap {
             count++;
         }
 
-        int home(byte[] key) {
-            long hash = SECRET + key.length;
-            for (byte each : key) {
-                hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
+        int home(byte[] key, int from, int to) {
+            long hash = SECRET + to - from;
+            for (int i = from; i < to; i++) {
+                hash = Long.rotateLeft((hash ^ key[i]) * 0x9E3779B97F4A7C15L, 29);
             }
             return (int) hash & (offsets.length - 1);
         }

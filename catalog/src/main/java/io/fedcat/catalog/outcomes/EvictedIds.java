@@ -26,6 +26,10 @@ final class EvictedIds {
     /** Sorted hashes, by the end of their cohort. The arrays are never changed. */
     private final TreePMap<Long, int[]> cohorts;
 
+    /** Every request asks for these two. */
+    private final long oldestEndMs;
+
+    private final long newestEndMs;
     private final long footprint;
 
     /** Any id that was born before this time may have been pushed out, since those hashes are gone too. */
@@ -33,12 +37,15 @@ final class EvictedIds {
 
     private EvictedIds(TreePMap<Long, int[]> cohorts, long footprint, long unsureBelowMs) {
         this.cohorts = cohorts;
+        this.oldestEndMs = cohorts.isEmpty() ? Long.MAX_VALUE : cohorts.firstKey();
+        this.newestEndMs = cohorts.isEmpty() ? 0 : cohorts.lastKey();
         this.footprint = footprint;
         this.unsureBelowMs = unsureBelowMs;
     }
 
     boolean mayContain(RequestId id) {
-        int[] hashes = cohorts.get(OutcomeStore.cohortEnd(id));
+        long cohortEnd = OutcomeStore.cohortEnd(id);
+        int[] hashes = cohortEnd > newestEndMs ? null : cohorts.get(cohortEnd);
         return id.bornMs() < unsureBelowMs
                 || (hashes != null && Arrays.binarySearch(hashes, OutcomeStore.hashOf(id)) >= 0);
     }
@@ -56,15 +63,15 @@ final class EvictedIds {
     EvictedIds within(long mostBytes, long clockMs) {
         EvictedIds kept = this;
         while (!kept.cohorts.isEmpty()) {
-            Map.Entry<Long, int[]> oldest = kept.cohorts.firstEntry();
-            boolean isSurplus = kept.footprint > mostBytes && clockMs - oldest.getKey() >= LEAST_MEMORY_MS;
-            if (!isSurplus && !OutcomeStore.isOld(oldest.getKey(), clockMs)) {
+
+            boolean isSurplus = kept.footprint > mostBytes && clockMs - kept.oldestEndMs >= LEAST_MEMORY_MS;
+            if (!isSurplus && !OutcomeStore.isOld(kept.oldestEndMs, clockMs)) {
                 break;
             }
             kept = new EvictedIds(
                     kept.cohorts.minusFirstEntry(),
-                    kept.footprint - footprintOf(oldest.getValue()),
-                    Math.max(kept.unsureBelowMs, oldest.getKey()));
+                    kept.footprint - footprintOf(kept.cohorts.firstEntry().getValue()),
+                    Math.max(kept.unsureBelowMs, kept.oldestEndMs));
         }
         return kept;
     }

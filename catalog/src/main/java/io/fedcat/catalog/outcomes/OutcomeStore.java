@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 
 /**
  * The first outcomes of one principal's recent requests.
@@ -26,10 +25,10 @@ import org.pcollections.TreePMap;
  */
 final class OutcomeStore {
 
-    /** Room for the key of a usual id, or for the outcome of a saved commit. */
-    private static final int USUAL_BYTES = 32;
+    /** Room for the outcome of a saved commit. */
+    private static final int USUAL_BYTES = 16;
 
-    private static final long COHORT_MS = 250;
+    static final long COHORT_MS = 250;
     private static final long MEMORY_MS = Duration.ofMinutes(15).toMillis();
 
     /** An entry's footprint is at least this, so that a budget bounds the index too. 64 MiB are room for a million. */
@@ -44,14 +43,13 @@ final class OutcomeStore {
     /** Nor may ids from ahead crowd out the present. No reading of the clock is ahead of it, so honest ids never are. */
     private static final int MAX_BYTES_IN_COHORT_AHEAD = 32 << 10;
 
-    /** By the time at which each ends. */
-    private final TreePMap<Long, PackedMap> cohorts;
+    private final Cohorts cohorts;
 
     private final long entries;
     private final long bytes;
     private final long forgottenBelowMs;
 
-    private OutcomeStore(TreePMap<Long, PackedMap> cohorts, long entries, long bytes, long forgottenBelowMs) {
+    private OutcomeStore(Cohorts cohorts, long entries, long bytes, long forgottenBelowMs) {
         this.cohorts = cohorts;
         this.entries = entries;
         this.bytes = bytes;
@@ -60,7 +58,7 @@ final class OutcomeStore {
 
     /** It has forgotten every id that was born before that time, and knows no other. */
     static OutcomeStore forgottenBelow(long clockMs) {
-        return new OutcomeStore(TreePMap.empty(), 0, 0, clockMs);
+        return new OutcomeStore(Cohorts.NONE, 0, 0, clockMs);
     }
 
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
@@ -105,7 +103,7 @@ final class OutcomeStore {
         ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
         OutcomeCodec.write(value, outcome);
         PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
-        PackedMap after = before.plus(key(id), value.toArray());
+        PackedMap after = before.plus(key(id), value);
         return new OutcomeStore(
                 cohorts.plus(cohortEnd(id), after),
                 entries + 1,
@@ -119,7 +117,11 @@ final class OutcomeStore {
     }
 
     Set<Long> cohortEnds() {
-        return cohorts.keySet();
+        return cohorts.ends();
+    }
+
+    int cohortCount() {
+        return cohorts.size();
     }
 
     long forgottenBelowMs() {
@@ -133,7 +135,7 @@ final class OutcomeStore {
 
     OutcomeStore forgetOldest() {
         return new OutcomeStore(
-                cohorts.minusFirstEntry(), entries - oldest().count(), bytes - oldest().length(), cohorts.firstKey());
+                cohorts.withoutOldest(), entries - oldest().count(), bytes - oldest().length(), cohorts.oldestEnd());
     }
 
     /** Of the ids that {@link #forgetOldest} forgets. */
@@ -155,18 +157,26 @@ final class OutcomeStore {
     }
 
     private PackedMap oldest() {
-        return cohorts.firstEntry().getValue();
+        return Objects.requireNonNull(cohorts.get(cohorts.oldestEnd()));
     }
 
     static long cohortEnd(RequestId id) {
         return (id.bornMs() / COHORT_MS + 1) * COHORT_MS;
     }
 
+    /** A number and a text as {@link ByteWriter} writes them, but in one array. A nonce is short, and in ASCII. */
     private static byte[] key(RequestId id) {
-        return new ByteWriter(USUAL_BYTES)
-                .number(id.bornMs() % COHORT_MS)
-                .text(id.nonce())
-                .toArray();
+        int offsetMs = (int) (id.bornMs() % COHORT_MS);
+        String nonce = id.nonce();
+        int start = offsetMs > Byte.MAX_VALUE ? 3 : 2;
+        byte[] key = new byte[start + nonce.length()];
+        key[0] = (byte) offsetMs;
+        key[1] = 1;
+        key[start - 1] = (byte) nonce.length();
+        for (int i = 0; i < nonce.length(); i++) {
+            key[start + i] = (byte) nonce.charAt(i);
+        }
+        return key;
     }
 
     private static Answer rejected(CatalogException reason) {
@@ -175,11 +185,13 @@ final class OutcomeStore {
 
     void write(FrameWriter out) throws IOException {
         out.item().number(forgottenBelowMs);
-        out.items(cohorts.entrySet(), (item, cohort) -> cohort.getValue().write(item.number(cohort.getKey())));
+        out.items(
+                cohorts.ends(),
+                (item, end) -> Objects.requireNonNull(cohorts.get(end)).write(item.number(end)));
     }
 
     static OutcomeStore read(FrameReader in) throws IOException {
-        OutcomeStore read = new OutcomeStore(TreePMap.empty(), 0, 0, in.item().number());
+        OutcomeStore read = new OutcomeStore(Cohorts.NONE, 0, 0, in.item().number());
         for (Map.Entry<Long, PackedMap> each : in.items(item -> Map.entry(item.number(), PackedMap.read(item)))) {
             PackedMap cohort = each.getValue();
             read = new OutcomeStore(

@@ -3,6 +3,7 @@ package io.fedcat.catalog.outcomes;
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
@@ -35,8 +36,12 @@ public final class Outcomes {
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
     public @Nullable Answer answerById(
             RequestKind kind, String principal, RequestId id, int fingerprint, long clockMs) {
-        Answer answer = (kind.isAboutPin() ? ofPins : ofOthers).answerById(principal, id, fingerprint, clockMs);
-        return answer == null ? remembered(id, fingerprint, clockMs) : answer;
+        SharedOutcomes own = kind.isAboutPin() ? ofPins : ofOthers;
+        SharedOutcomes other = kind.isAboutPin() ? ofOthers : ofPins;
+        Answer answer = own.answerById(principal, id, fingerprint, clockMs);
+        boolean askedAll =
+                own.stores().size() == 1 && own.stores().containsKey(principal) && other.storeWith(id) == null;
+        return answer != null || askedAll ? answer : remembered(id, fingerprint, clockMs);
     }
 
     /** Likewise for a request that an operator has skipped. Its kind is unknown, so it is new only if it is new to both classes. */
@@ -59,19 +64,26 @@ public final class Outcomes {
             int fingerprint,
             Outcome<?> outcome,
             long clockMs,
-            Capacity capacity) {
+            Capacity capacity,
+            FormatLevel level) {
         return kind.isAboutPin()
                 ? new Outcomes(
                         ofPins.remember(principal, id, fingerprint, outcome, clockMs, capacity.pinOutcomeBytes()),
                         ofOthers)
                 : new Outcomes(
                         ofPins,
-                        ofOthers.remember(principal, id, fingerprint, outcome, clockMs, capacity.outcomeBytes()));
+                        ofOthers.remember(principal, id, fingerprint, outcome, clockMs, capacity.outcomeBytes(level)));
     }
 
     /** Records the refusal of a skipped request in each class that would otherwise let a retry take effect. */
     public Outcomes rememberSkipped(
-            String principal, RequestId id, int fingerprint, Outcome<?> refusal, long clockMs, Capacity capacity) {
+            String principal,
+            RequestId id,
+            int fingerprint,
+            Outcome<?> refusal,
+            long clockMs,
+            Capacity capacity,
+            FormatLevel level) {
         if (contains(id)) {
             return this;
         }
@@ -80,7 +92,7 @@ public final class Outcomes {
                         ? ofPins.remember(principal, id, fingerprint, refusal, clockMs, capacity.pinOutcomeBytes())
                         : ofPins,
                 ofOthers.answerById(principal, id, fingerprint, clockMs) == null
-                        ? ofOthers.remember(principal, id, fingerprint, refusal, clockMs, capacity.outcomeBytes())
+                        ? ofOthers.remember(principal, id, fingerprint, refusal, clockMs, capacity.outcomeBytes(level))
                         : ofOthers);
     }
 

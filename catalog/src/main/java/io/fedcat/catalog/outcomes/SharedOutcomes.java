@@ -58,20 +58,26 @@ record SharedOutcomes(
     /** The store that remembers the id, whichever principal used it. */
     @Nullable
     OutcomeStore storeWith(RequestId id) {
-        TreePSet<String> principals = owners.get(OutcomeStore.cohortEnd(id));
-        return principals == null
-                ? null
-                : principals.stream()
-                        .map(this::storeOf)
-                        .filter(store -> store.contains(id))
-                        .findFirst()
-                        .orElse(null);
+        TreePSet<String> principals = owners.isEmpty() ? null : owners.get(OutcomeStore.cohortEnd(id));
+        if (principals != null) {
+            for (String principal : principals) {
+                OutcomeStore store = storeOf(principal);
+                if (store.contains(id)) {
+                    return store;
+                }
+            }
+        }
+        return null;
     }
 
     SharedOutcomes remember(
             String principal, RequestId id, int fingerprint, Outcome<?> outcome, long clockMs, long mostBytes) {
-        SharedOutcomes kept = withOwner(OutcomeStore.cohortEnd(id), principal)
-                .with(principal, storeOf(principal).plus(id, fingerprint, outcome));
+        OutcomeStore before = storeOf(principal);
+        OutcomeStore after = before.plus(id, fingerprint, outcome);
+        SharedOutcomes kept = with(principal, after);
+        if (after.cohortCount() > before.cohortCount()) {
+            kept = kept.withOwner(OutcomeStore.cohortEnd(id), principal);
+        }
         while (kept.footprint > mostBytes) {
             kept = kept.evictOldestOf(kept.largest());
         }
@@ -134,7 +140,7 @@ record SharedOutcomes(
     }
 
     private SharedOutcomes with(EvictedIds ids) {
-        return new SharedOutcomes(stores, owners, footprint, forgottenBelowMs, ids);
+        return ids.equals(evicted) ? this : new SharedOutcomes(stores, owners, footprint, forgottenBelowMs, ids);
     }
 
     private SharedOutcomes withOwner(long cohortEnd, String principal) {

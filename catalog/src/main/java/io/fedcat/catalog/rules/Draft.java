@@ -191,7 +191,7 @@ final class Draft {
                 Table left = after == null ? null : after.table();
                 // A mover whose claim lives on may yet write to a file store that is attached in the same place.
                 LongSupplier lastToken = () -> claims.endedThrough(name);
-                tables = tables.with(tables.departures().plus(before, left, version, lastToken, clockMs));
+                tables = tables.with(tables.departures().plus(before, left, version, lastToken, clockMs, level()));
             }
             long previous = before == null ? base.lastChangeOfFree(name) : before.changedAt();
             effects.add(new VersionEntry.Effect(

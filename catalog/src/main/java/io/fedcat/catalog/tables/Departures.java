@@ -3,6 +3,7 @@ package io.fedcat.catalog.tables;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -17,7 +18,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.VectorDelta;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -200,7 +200,13 @@ public final class Departures {
      *
      * @param lastToken asked only if there are any, since it looks at every claim on the table
      */
-    public Departures plus(Table before, @Nullable Table after, long version, LongSupplier lastToken, long clockMs) {
+    public Departures plus(
+            Table before,
+            @Nullable Table after,
+            long version,
+            LongSupplier lastToken,
+            long clockMs,
+            FormatLevel level) {
         Departures more = this;
         for (Source source : before.sources()) {
             if (after == null || after.id() != before.id() || !keeps(after, source)) {
@@ -213,6 +219,7 @@ public final class Departures {
                         source.location(),
                         Shown.by(source));
                 more = more.plus(new Entry(before.name(), clockMs, departed));
+                more = more.byAge.size() > Limits.departedSources(level) ? more.minus(more.firstToForget()) : more;
             }
         }
         return more;
@@ -314,14 +321,13 @@ public final class Departures {
     }
 
     private Departures plus(Entry entry) {
-        Departures more = new Departures(
+        return new Departures(
                 byName.plus(entry),
                 byAge.plus(entry),
                 byNamespaceAndAge.plus(entry),
                 countsByName.plus(entry.table(), 1),
                 counts.plus(entry.table().namespace(), 1),
                 charges.plus(entry.table().namespace(), entry.bytes()));
-        return more.byAge.size() > Limits.DEPARTED_SOURCES ? more.minus(more.firstToForget()) : more;
     }
 
     /**
@@ -329,8 +335,7 @@ public final class Departures {
      * name gives way first only if it has more than one drop can leave, or else the widest table would lose its sources at once.
      */
     private Entry firstToForget() {
-        String largest = Collections.max(counts.byNamespace().entrySet(), Map.Entry.comparingByValue())
-                .getKey();
+        String largest = counts.largest();
         TableName busiest = countsByName.highestIn(largest);
         return countsByName.of(busiest) > Limits.SOURCES_PER_TABLE
                 ? entriesOf(busiest).first()

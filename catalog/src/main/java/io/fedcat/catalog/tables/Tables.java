@@ -1,7 +1,8 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.budget.Use;
-import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.collections.HashTrie;
+import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -12,11 +13,11 @@ import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -24,19 +25,13 @@ import org.pcollections.TreePSet;
 /** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
 public final class Tables {
     public static final Tables EMPTY = new Tables(
-            CatalogId.NONE,
-            ShardedMap.empty(),
-            TreePSet.empty(),
-            Tombstones.NONE,
-            Departures.NONE,
-            0,
-            TableCharges.NONE);
+            CatalogId.NONE, HashTrie.empty(), TreePSet.empty(), Tombstones.NONE, Departures.NONE, 0, TableCharges.NONE);
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
 
     private final CatalogId catalogId;
-    private final ShardedMap<TableName, TableState> live;
+    private final HashTrie<TableName, TableState> live;
     private final TreePSet<TableName> names;
     private final Tombstones dropped;
     private final Departures departures;
@@ -45,7 +40,7 @@ public final class Tables {
 
     private Tables(
             CatalogId catalogId,
-            ShardedMap<TableName, TableState> live,
+            HashTrie<TableName, TableState> live,
             TreePSet<TableName> names,
             Tombstones dropped,
             Departures departures,
@@ -98,6 +93,25 @@ public final class Tables {
                 .useBy(namespace)
                 .plus(dropped.charges().useBy(namespace))
                 .plus(departures.charges().useBy(namespace));
+    }
+
+    /** The total of {@link #definitions}, which is cheaper than any share. */
+    public long allDefinitions() {
+        return charges.definitions().total()
+                + dropped.charges().total()
+                + departures.charges().total();
+    }
+
+    /** Whether it is plain that no namespace's {@link #definitions} differ from those of the others. */
+    @SuppressWarnings("ReferenceEquality") // Shares stay the same instance until they change.
+    public boolean hasDefinitionsOf(Tables others) {
+        return charges.definitions() == others.charges.definitions()
+                && dropped == others.dropped
+                && departures == others.departures;
+    }
+
+    public long allWorkingState() {
+        return charges.workingState().total();
     }
 
     /** The memory that publishes, corrections and hand-offs have left behind. */
@@ -206,14 +220,7 @@ public final class Tables {
                 .map(this::get)
                 .map(state -> state.with(state.tally().afterRestore(version, state.table())))
                 .toList();
-        return new Tables(
-                catalogId,
-                ShardedMap.of(states, state -> state.table().name()),
-                names,
-                dropped,
-                departures,
-                version,
-                charges);
+        return new Tables(catalogId, byName(states), names, dropped, departures, version, charges);
     }
 
     public Tables forgetOld(long formerHorizon, long horizon, long clockMs, boolean collectionPaused) {
@@ -240,7 +247,7 @@ public final class Tables {
         CatalogId catalogId = new CatalogId(head.number());
         long lastId = head.number();
         List<TableState> states = in.items(TableState::read);
-        SortedSet<TableName> names = new TreeSet<>();
+        List<TableName> names = new ArrayList<>(states.size());
         TableCharges charges = TableCharges.NONE;
         for (TableState state : states) {
             names.add(state.table().name());
@@ -248,12 +255,18 @@ public final class Tables {
         }
         return new Tables(
                 catalogId,
-                ShardedMap.of(states, state -> state.table().name()),
-                TreePSet.fromSortedSet(names),
+                byName(states),
+                InOrder.treeOf(names, Comparator.naturalOrder()),
                 Tombstones.read(in),
                 Departures.read(in),
                 lastId,
                 charges);
+    }
+
+    private static HashTrie<TableName, TableState> byName(List<TableState> states) {
+        HashTrie.Editor<TableName, TableState> live = EMPTY.live.edit();
+        states.forEach(state -> live.set(state.table().name(), state));
+        return live.build();
     }
 
     /** Checks what {@link #read} does not. It looks at every column and lane of the table. */

@@ -32,7 +32,8 @@ class PackedMapTest {
             int key = random.nextInt(KEYS);
             if (!base.plain.containsKey(key)) {
                 PackedMap packed = random.nextInt(30) == 0 ? restored(base.packed) : base.packed;
-                values.add(new Twins(packed.plus(bytes(key), bytes(step)), base.plain.plus(key, "" + step)));
+                values.add(new Twins(
+                        packed.plus(bytes(key), new ByteWriter().raw(bytes(step))), base.plain.plus(key, "" + step)));
             }
         }
 
@@ -57,7 +58,7 @@ class PackedMapTest {
             PackedMap map = PackedMap.empty();
             for (byte[] key : chosen) {
                 assertThat(map.get(key)).isNull();
-                map = map.plus(key, key);
+                map = map.plus(key, new ByteWriter().raw(key));
             }
         });
     }

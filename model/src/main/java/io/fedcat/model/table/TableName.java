@@ -6,6 +6,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /** A table's name, written {@code namespace.name}. */
 public record TableName(String namespace, String name) implements Comparable<TableName> {
@@ -29,6 +30,18 @@ public record TableName(String namespace, String name) implements Comparable<Tab
 
     public static ByteWriter write(ByteWriter out, TableName table) {
         return out.text(table.namespace).text(table.name);
+    }
+
+    /** Every commit and every cut compares names, and a record's own method is slow until it has been compiled. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof TableName table && name.equals(table.name) && namespace.equals(table.namespace));
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * namespace.hashCode() + name.hashCode();
     }
 
     @Override

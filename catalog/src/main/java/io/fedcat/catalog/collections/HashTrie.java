@@ -1,0 +1,163 @@
+package io.fedcat.catalog.collections;
+
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * An immutable map in which four bits of a key's hash choose each branch. Among a million keys a change copies five or six small
+ * arrays, and a look-up compares one key. Keys that are made to collide cost no more than in a tree.
+ */
+@SuppressWarnings("unchecked") // Only put stores keys and values, and it takes them with their types.
+public final class HashTrie<K extends Comparable<K>, V> {
+    private static final int BITS = 4;
+    private static final int WAYS = 1 << BITS;
+
+    /** After its ways, a branch has the mark of the {@link Editor} that may still change it, if any. */
+    private static final int MARK = WAYS;
+
+    /** Absent, a branch, a {@link Leaf} or a {@link Crowd}. */
+    private final @Nullable Object root;
+
+    private record Leaf(int hash, Object key, Object value) {}
+
+    /** Several keys with one hash. */
+    private record Crowd<K, V>(int hash, TreePMap<K, V> entries) {}
+
+    private HashTrie(@Nullable Object root) {
+        this.root = root;
+    }
+
+    public static <K extends Comparable<K>, V> HashTrie<K, V> empty() {
+        return new HashTrie<>(null);
+    }
+
+    public @Nullable V get(K key) {
+        return (V) find(root, key);
+    }
+
+    public HashTrie<K, V> plus(K key, V value) {
+        return new HashTrie<>(put(root, 0, hashOf(key), key, value, null));
+    }
+
+    public HashTrie<K, V> minus(K key) {
+        return new HashTrie<>(put(root, 0, hashOf(key), key, null, null));
+    }
+
+    /** In an order that depends only on the keys. */
+    public void forEach(BiConsumer<K, V> visitor) {
+        visit(root, visitor);
+    }
+
+    /** Starts a changed copy. */
+    public Editor<K, V> edit() {
+        return new Editor<>(root);
+    }
+
+    /** Copies each branch only the first time that it changes. One thread uses it. */
+    public static final class Editor<K extends Comparable<K>, V> {
+        private Object mark = new Object();
+        private @Nullable Object root;
+
+        private Editor(@Nullable Object root) {
+            this.root = root;
+        }
+
+        public @Nullable V get(K key) {
+            return (V) find(root, key);
+        }
+
+        /** @param value null to remove the key */
+        public void set(K key, @Nullable V value) {
+            root = put(root, 0, hashOf(key), key, value, mark);
+        }
+
+        /** Later changes do not touch the result. */
+        public HashTrie<K, V> build() {
+            mark = new Object();
+            return new HashTrie<>(root);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It spares reading the key.
+    private static <K> @Nullable Object find(@Nullable Object root, K key) {
+        int hash = hashOf(key);
+        Object node = root;
+        for (int rest = hash; node != null && node.getClass() == Object[].class; rest >>>= BITS) {
+            node = ((Object[]) node)[rest & (WAYS - 1)];
+        }
+        if (node instanceof Leaf leaf) {
+            return leaf.hash == hash && (leaf.key == key || leaf.key.equals(key)) ? leaf.value : null;
+        }
+        return node == null ? null : ((Crowd<K, ?>) node).entries.get(key);
+    }
+
+    private static <K extends Comparable<K>, V> @Nullable Object put(
+            @Nullable Object node, int shift, int hash, K key, @Nullable V value, @Nullable Object mark) {
+        if (node == null) {
+            return value == null ? null : new Leaf(hash, key, value);
+        }
+        @Nullable Object[] branch;
+        if (node instanceof Object[] shared) {
+            branch = mark != null && shared[MARK] == mark ? shared : shared.clone();
+        } else {
+            int other = node instanceof Leaf leaf ? leaf.hash : ((Crowd<?, ?>) node).hash;
+            if (other == hash) {
+                return putBeside(node, hash, key, value);
+            } else if (value == null) {
+                return node;
+            }
+            branch = new Object[WAYS + 1];
+            branch[(other >>> shift) & (WAYS - 1)] = node;
+        }
+        int way = (hash >>> shift) & (WAYS - 1);
+        branch[MARK] = mark;
+        branch[way] = put(branch[way], shift + BITS, hash, key, value, mark);
+        return value == null ? shrunk(branch) : branch;
+    }
+
+    /** A leaf keeps its first key, so that a change leaves the collector no new one to copy. */
+    private static <K extends Comparable<K>, V> @Nullable Object putBeside(
+            Object node, int hash, K key, @Nullable V value) {
+        if (node instanceof Leaf leaf && leaf.key.equals(key)) {
+            return value == null ? null : new Leaf(hash, leaf.key, value);
+        }
+        TreePMap<K, V> entries = node instanceof Leaf leaf
+                ? TreePMap.singleton((K) leaf.key, (V) leaf.value)
+                : ((Crowd<K, V>) node).entries;
+        entries = value == null ? entries.minus(key) : entries.plus(key, value);
+        return entries.isEmpty() ? null : new Crowd<>(hash, entries);
+    }
+
+    /** A branch that is left with one leaf or none goes, or keys that come and go would leave ever more of them. */
+    private static @Nullable Object shrunk(@Nullable Object[] branch) {
+        Object only = null;
+        for (int way = 0; way < WAYS; way++) {
+            if (branch[way] != null) {
+                if (only != null || branch[way] instanceof Object[]) {
+                    return branch;
+                }
+                only = branch[way];
+            }
+        }
+        return only;
+    }
+
+    private static <K, V> void visit(@Nullable Object node, BiConsumer<K, V> visitor) {
+        if (node instanceof Leaf leaf) {
+            visitor.accept((K) leaf.key, (V) leaf.value);
+        } else if (node instanceof Object[] branch) {
+            for (int way = 0; way < WAYS; way++) {
+                visit(branch[way], visitor);
+            }
+        } else if (node != null) {
+            ((Crowd<K, V>) node).entries.forEach(visitor);
+        }
+    }
+
+    /** Multiplying spreads keys that differ little, such as numbered names. */
+    private static int hashOf(Object key) {
+        int hash = key.hashCode() * 0x9E3779B9;
+        return hash ^ (hash >>> Short.SIZE);
+    }
+}

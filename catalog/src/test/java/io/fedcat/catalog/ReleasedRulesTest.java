@@ -1,0 +1,36 @@
+package io.fedcat.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.FormatLevel;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * At format level 11 the state machine must answer and write as the release of that level does. The digests are what that
+ * release's classes gave for the same {@link RandomTraffic}, so never take them from a later one.
+ */
+class ReleasedRulesTest {
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1661291406",
+        "1, 224624332",
+        "2, 3617955969",
+        "3, 1442678353",
+        "4, 3276523564",
+        "5, 4272616784",
+        "6, 1409110203",
+        "7, 164353867",
+    })
+    void randomCommandsGiveTheSameAnswersAndSnapshots(long seed, long digest) {
+        RandomTraffic traffic = new RandomTraffic(Catalog.empty(FormatLevel.LEVEL_11), seed);
+        for (int run = 0; run < 10; run++) {
+            traffic.run(2000);
+            if (run % 3 == 2) {
+                traffic.continueFrom(Snapshots.restore(Snapshots.of(traffic.catalog())));
+            }
+        }
+
+        assertThat(traffic.digest()).as("after %s", traffic.answers()).isEqualTo(digest);
+    }
+}
