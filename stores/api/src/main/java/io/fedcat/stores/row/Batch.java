@@ -1,6 +1,10 @@
 package io.fedcat.stores.row;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -93,6 +97,23 @@ public final class Batch {
     /** The same rows with other columns, which are not copied. */
     public Batch withColumns(List<BatchColumn> others) {
         return new Batch(size, List.copyOf(others), originSources, originLanes, originPositions, positions);
+    }
+
+    /** The same rows with three more columns: the source, lane and position of their origins. */
+    public Batch withOriginColumns() {
+        BytesColumn sources = new BytesColumn(ColumnType.of(ColumnType.Kind.STRING), size);
+        byte[] name = {};
+        for (int row = 0; row < size; row++) {
+            if (row == 0 || !originSources[row].equals(originSources[row - 1])) {
+                name = originSources[row].getBytes(UTF_8);
+            }
+            sources.setBytes(row, name, 0, name.length);
+        }
+        List<BatchColumn> all = new ArrayList<>(columns);
+        all.add(sources);
+        all.add(columnOf(ColumnType.of(ColumnType.Kind.INT), this::originLane));
+        all.add(new NumberColumn(ColumnType.of(ColumnType.Kind.LONG), originPositions));
+        return withColumns(all);
     }
 
     public Batch withPositions(IntToLongFunction ofRow) {

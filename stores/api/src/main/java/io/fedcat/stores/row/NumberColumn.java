@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.UUID;
 
 /**
  * A column whose values each fit 64 bits, in the units of Parquet and of the engines.
@@ -32,6 +33,12 @@ public final class NumberColumn extends BatchColumn {
         this.bits = new long[capacity];
     }
 
+    /** A view of numbers of which none is null. */
+    NumberColumn(ScalarType type, long[] bits) {
+        super(type, bits.length);
+        this.bits = bits;
+    }
+
     /** It is 0 for a null. */
     public long bits(int row) {
         return bits[row];
@@ -43,6 +50,17 @@ public final class NumberColumn extends BatchColumn {
 
     public double getDouble(int row) {
         return Double.longBitsToDouble(bits[row]);
+    }
+
+    /** Copies the first rows, but for nulls, to an array from an index on. Returns the index after the last. */
+    public int copyPresent(int rows, long[] into, int from) {
+        int next = from;
+        for (int row = 0; row < rows; row++) {
+            if (!nulls[row]) {
+                into[next++] = bits[row];
+            }
+        }
+        return next;
     }
 
     public void setBits(int row, long value) {

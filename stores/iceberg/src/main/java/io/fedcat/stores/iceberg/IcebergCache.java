@@ -4,18 +4,16 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.parquet.CachedRows;
+import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
-import io.fedcat.stores.iceberg.parquet.ParquetWriter;
-import io.fedcat.stores.iceberg.parquet.QuickWriter;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Projection;
 import java.io.File;
 import java.io.IOException;
@@ -32,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -77,14 +76,11 @@ final class IcebergCache implements CacheDirectory {
             List<Selection> copied,
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read) {
-        ParquetWriter writer =
-                new ParquetWriter(io, FileField.ofCached(columns), () -> newPath(files, version, ".parquet"));
-        org.apache.iceberg.DataFile file;
-        try (BatchReader rows =
-                BatchReader.concat(fresh, range -> FileField.withPlace(range.lane(), read.apply(range)))) {
-            file = writer.assemble(copied, rows);
-        }
-        return cached(file, columns);
+        return write(version, columns, copied, draft -> {
+            try (BatchReader rows = CachedRows.fresh(fresh, read)) {
+                draft.addAll(rows);
+            }
+        });
     }
 
     @Override
@@ -94,10 +90,16 @@ final class IcebergCache implements CacheDirectory {
             List<Selection> copied,
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read) {
-        return new QuickWriter(io, FileField.ofCached(columns))
-                .tryWrite(newPath(files, version, ".parquet"), copied, fresh, read)
-                .map(file -> cached(file, columns))
-                .orElseGet(() -> write(version, columns, copied, fresh, read));
+        return write(version, columns, copied, draft -> CachedRows.addQuickly(fresh, read, draft));
+    }
+
+    private CachedFile write(long version, Projection columns, List<Selection> copied, Consumer<Draft> addFresh) {
+        List<FileField> fields = FileField.ofCached(columns);
+        try (Draft draft = new Draft(io, fields, newPath(files, version, ".parquet"))) {
+            copied.forEach(selection -> CachedRows.copy(io, selection, fields, draft));
+            addFresh.accept(draft);
+            return cached(draft.save(), columns);
+        }
     }
 
     static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
@@ -118,15 +120,8 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
-        int size = columns.size();
-        LaneRanges wanted = new LaneRanges(ranges);
-        return ParquetReader.open(io, file, FileField.ofCached(columns)).map(batch -> {
-            NumberColumn lanes = (NumberColumn) batch.column(size);
-            NumberColumn positions = (NumberColumn) batch.column(size + 1);
-            return batch.withColumns(batch.columns().subList(0, size))
-                    .withPositions(positions::bits)
-                    .filter(row -> wanted.contains((int) lanes.bits(row), positions.bits(row)));
-        });
+        return CachedRows.within(io, file, FileField.ofCached(columns), ranges)
+                .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
     }
 
     @Override

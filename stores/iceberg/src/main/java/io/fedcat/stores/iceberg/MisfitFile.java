@@ -9,17 +9,16 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.CachedRows;
+import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.QuickWriter;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -33,10 +32,7 @@ import java.util.stream.Stream;
  * @param misfit the first that was met
  */
 record MisfitFile(CachedFile file, MisfitException misfit) {
-    /**
-     * @param ranges of the source, among which a row does not fit
-     * @throws MisfitException if the rows are too many for one file
-     */
+    /** @param ranges of the source, among which a row does not fit */
     static MisfitFile write(
             Stores stores, Table table, Source source, List<LaneRange> ranges, Source home, IcebergStore store) {
         LaneStore lanes = stores.lanes(table, source);
@@ -63,18 +59,14 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         }
         Projection readable = Projection.of(table, source, fitting);
         int[] places = columns.stream().mapToInt(fitting::indexOf).toArray();
-        CachedFile file = new QuickWriter(store.io(), fields, unreadable)
-                .tryWrite(
-                        store.icebergCache().newFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet"),
-                        List.of(),
-                        ranges,
-                        range -> lanes.batches(range, readable).map(batch -> padded(batch, places, columns)))
-                .map(written -> IcebergCache.cached(written, inFiles))
-                .orElseThrow(() -> misfits.get(0));
-        // An engine would otherwise answer from the count of nulls, without opening the file.
-        Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>(file.metrics());
-        metrics.keySet().removeAll(unreadable);
-        return new MisfitFile(new CachedFile(file.path(), file.rows(), file.bytes(), metrics), misfits.get(0));
+        String location = store.icebergCache().newFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet");
+        try (Draft draft = new Draft(store.io(), fields, location, unreadable)) {
+            CachedRows.addQuickly(
+                    ranges,
+                    range -> lanes.batches(range, readable).map(batch -> padded(batch, places, columns)),
+                    draft);
+            return new MisfitFile(IcebergCache.cached(draft.save(), inFiles), misfits.get(0));
+        }
     }
 
     private static void readAll(LaneStore lanes, List<LaneRange> ranges, Projection columns) {

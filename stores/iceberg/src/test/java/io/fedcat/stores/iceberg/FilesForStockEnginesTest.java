@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
-import io.fedcat.stores.iceberg.parquet.QuickWriter;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
@@ -25,19 +23,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalTime;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** What both of our writers put into a file for the sake of engines that know nothing of fedcat. */
+/** What our writer puts into a file for the sake of engines that know nothing of fedcat. */
 class FilesForStockEnginesTest {
     @TempDir
     Path dir;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aReaderThatChecksNothingItselfFailsOnAFlippedBit(boolean quick) throws IOException, SQLException {
-        Path file = write(quick, 1.0f, 1.0, LocalTime.NOON);
+    @Test
+    void aReaderThatChecksNothingItselfFailsOnAFlippedBit() throws IOException, SQLException {
+        Path file = write(1.0f, 1.0, LocalTime.NOON);
         assertThat(readPlainly(file)).isEqualTo("Rotterdam");
 
         byte[] bytes = Files.readAllBytes(file);
@@ -47,14 +43,13 @@ class FilesForStockEnginesTest {
         assertThatThrownBy(() -> readPlainly(file)).isInstanceOf(SQLException.class);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theFieldsWithValuesThatFlinkMisreadsAreKnown(boolean quick) {
+    @Test
+    void theFieldsWithValuesThatFlinkMisreadsAreKnown() {
         LocalTime inMillis = LocalTime.parse("12:00:00.001");
 
-        assertThat(misread(write(quick, 0.0f, 0.0, inMillis))).isEmpty();
-        assertThat(misread(write(quick, -0.0f, -1.0, inMillis))).containsExactly(3);
-        assertThat(misread(write(quick, -1.0f, -0.0, inMillis.plusNanos(1000)))).containsExactly(4, 5);
+        assertThat(misread(write(0.0f, 0.0, inMillis))).isEmpty();
+        assertThat(misread(write(-0.0f, -1.0, inMillis))).containsExactly(3);
+        assertThat(misread(write(-1.0f, -0.0, inMillis.plusNanos(1000)))).containsExactly(4, 5);
     }
 
     private List<FileField> fields() {
@@ -68,21 +63,14 @@ class FilesForStockEnginesTest {
                 .add(5, "clock", "time");
     }
 
-    private Path write(boolean quick, float ratio, double delta, LocalTime clock) {
+    private Path write(float ratio, double delta, LocalTime clock) {
         BatchReader rows = BatchReader.of(
                 table().all(),
                 RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "Rotterdam", ratio, delta, clock))));
         String path = dir.resolve("a.parquet").toString();
-        return Path.of(
-                quick
-                        ? new QuickWriter(new LocalFileIO(), FileField.ofCached(table().all()))
-                                .tryWrite(path, List.of(), List.of(LaneRange.of(0, 0, 1)), range -> rows)
-                                .orElseThrow()
-                                .location()
-                        : new ParquetWriter(new LocalFileIO(), fields(), () -> path)
-                                .write(rows)
-                                .get(0)
-                                .location());
+        return Path.of(new ParquetWriter(new LocalFileIO(), fields(), () -> path)
+                .writeOne(rows)
+                .location());
     }
 
     private List<Integer> misread(Path file) {

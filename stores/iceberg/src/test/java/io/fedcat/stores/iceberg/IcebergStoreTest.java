@@ -341,7 +341,7 @@ class IcebergStoreTest {
         Path file = files().get(0);
         byte[] bytes = Files.readAllBytes(file);
         // In the writer's name, where no reader of Parquet can notice it.
-        bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("DuckDB version")] ^= 1;
+        bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("fedcat version")] ^= 1;
         Files.write(file, bytes);
 
         assertMissing(bounds(snapshot));

@@ -1,6 +1,8 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.iceberg.parquet.Copy.Stored;
+import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -42,7 +44,11 @@ public record ConvertedCopy(AttachedFileIO source, String location, long rows, L
 
     @Override
     public Stored writeTo(FileIO io, String start) {
-        DataFile written = new ParquetWriter(io, fields, () -> start + ".parquet").convert(source, location, rows);
-        return new Stored(written.location(), written.fileSizeInBytes());
+        io.fedcat.stores.DataFile original = new io.fedcat.stores.DataFile(location, rows, 0, Map.of());
+        try (BatchReader batches =
+                ParquetReader.throughDuckDb(source, original, FileField.withOrigin(source.fields()))) {
+            DataFile written = new ParquetWriter(io, fields, () -> start + ".parquet").writeOne(batches);
+            return new Stored(written.location(), written.fileSizeInBytes());
+        }
     }
 }

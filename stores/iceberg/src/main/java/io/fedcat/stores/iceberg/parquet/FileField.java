@@ -24,6 +24,8 @@ public record FileField(int id, String name, ScalarType type) {
             new FileField(DataFile.ORIGIN_LANE, "origin-lane", ColumnType.of(ColumnType.Kind.INT)),
             new FileField(DataFile.ORIGIN_POSITION, "origin-position", ColumnType.of(ColumnType.Kind.LONG)));
 
+    static final int ORIGIN_FIELDS = ORIGIN.size();
+
     /** Where a cached row is in its log or row store. */
     static final FileField LANE =
             new FileField(DataFile.CACHED_LANE, "cached-lane", ColumnType.of(ColumnType.Kind.INT));

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.Copy.Stored;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -87,11 +88,7 @@ public record FooterCopy(
         metadata.getSchema().stream()
                 .skip(1)
                 .forEach(field -> field.setField_id(ids.getOrDefault(field.getField_id(), field.getField_id())));
-        try {
-            return ParquetFooter.encode(metadata);
-        } catch (IOException e) {
-            throw new MissingDataException("could not read " + file.location(), e);
-        }
+        return ParquetFooter.encode(metadata);
     }
 
     private static UUID digestOf(String location, byte[] footer) {

@@ -155,7 +155,7 @@ public final class LocalCopies implements AutoCloseable {
         return directory;
     }
 
-    private static boolean isUsedInPlace(String location) {
+    static boolean isUsedInPlace(String location) {
         return new Location(location).mayBeOpenedByName();
     }
 }

@@ -9,10 +9,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -33,6 +34,9 @@ import org.apache.parquet.format.KeyValue;
 public final class MisreadValues {
     private static final String NOTE = "fedcat.fields-with-misread-values";
 
+    /** In the name of a file whose note is empty, which spares a reader the footer. */
+    static final String NONE_IN_NAME = ".plain";
+
     /** @param hidesRows whether Iceberg's readers may skip a row group because of it, so that Flink is not alone in being wrong */
     public record Found(String file, int field, boolean hidesRows) {}
 
@@ -40,6 +44,11 @@ public final class MisreadValues {
 
     public static boolean canOccurIn(FileField field) {
         return isFloating(field) || field.type().kind() == Kind.TIME;
+    }
+
+    /** Whether a file's name says that it holds no such value. */
+    public static boolean isRuledOutBy(String path) {
+        return path.indexOf(NONE_IN_NAME + ".crc32c-", path.lastIndexOf('/') + 1) >= 0;
     }
 
     /** Names the value, for people. */
@@ -51,6 +60,9 @@ public final class MisreadValues {
 
     /** @param fields in each of which such a value {@linkplain #canOccurIn can occur} */
     public static List<Found> in(FileIO io, String location, List<FileField> fields) {
+        if (isRuledOutBy(location)) {
+            return List.of();
+        }
         InputFile input = io.newInputFile(location);
         try (CheckedFile file = CheckedFile.open(input)) {
             ParquetFooter footer = file.footer();
@@ -70,11 +82,6 @@ public final class MisreadValues {
                                             .anyMatch(Misreadings::mayBeSkippedForNegativeZero)))
                     .toList();
         }
-    }
-
-    /** Those of the fields that hold such a value in a local file. */
-    static List<FileField> scan(Connection database, String path, List<FileField> all) throws SQLException {
-        return scan(database, fields -> Sql.readParquet(List.of(path), fields), all);
     }
 
     private static List<FileField> scan(
@@ -97,13 +104,11 @@ public final class MisreadValues {
         return holders;
     }
 
-    static boolean isIn(ColumnVector column) {
-        FileField field = column.field();
+    /** @param bits of the field's values, as a batch has them */
+    static boolean isAmong(long[] bits, int count, FileField field) {
         long negativeZero = field.type().kind() == Kind.FLOAT ? Integer.MIN_VALUE : Long.MIN_VALUE;
-        return canOccurIn(field)
-                && IntStream.range(0, column.size())
-                        .mapToLong(column::bitsAt)
-                        .anyMatch(bits -> isFloating(field) ? bits == negativeZero : bits % 1000 != 0);
+        LongPredicate isMisread = isFloating(field) ? value -> value == negativeZero : value -> value % 1000 != 0;
+        return canOccurIn(field) && Arrays.stream(bits, 0, count).anyMatch(isMisread);
     }
 
     static void note(FileMetaData footer, List<FileField> holders) {
@@ -111,7 +116,7 @@ public final class MisreadValues {
                 .setValue(holders.stream().map(MisreadValues::idOf).collect(joining(","))));
     }
 
-    private static Optional<List<FileField>> noted(FileMetaData footer, List<FileField> fields) {
+    static Optional<List<FileField>> noted(FileMetaData footer, List<FileField> fields) {
         return Stream.ofNullable(footer.getKey_value_metadata())
                 .flatMap(List::stream)
                 .filter(entry -> entry.getKey().equals(NOTE) && entry.isSetValue())

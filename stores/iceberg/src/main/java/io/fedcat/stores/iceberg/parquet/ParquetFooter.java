@@ -8,11 +8,9 @@ import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -53,32 +51,15 @@ record ParquetFooter(long start, FileMetaData metadata, byte[] tail) {
                 start, BoundedThrift.readFooter(new ByteArrayInputStream(tail, 0, length), length, budget), tail);
     }
 
-    static ParquetFooter read(RandomAccessFile file) throws IOException {
-        return read(
-                (position, into, offset, count) -> {
-                    file.seek(position);
-                    file.readFully(into, offset, count);
-                },
-                file.length(),
-                new HeapBudget("the file that is being written"));
-    }
-
-    /** Changes the footer of a file that has just been written. */
-    static void edit(Path path, Consumer<FileMetaData> change) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            ParquetFooter footer = read(file);
-            change.accept(footer.metadata);
-            file.seek(footer.start);
-            file.write(encode(footer.metadata));
-            file.setLength(file.getFilePointer());
-        }
-    }
-
     /** The footer, its length and the file's last four bytes. */
-    static byte[] encode(FileMetaData metadata) throws IOException {
+    static byte[] encode(FileMetaData metadata) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        Util.writeFileMetaData(metadata, out);
-        out.write(ByteBuffer.allocate(TRAILER_BYTES)
+        try {
+            Util.writeFileMetaData(metadata, out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        out.writeBytes(ByteBuffer.allocate(TRAILER_BYTES)
                 .order(LITTLE_ENDIAN)
                 .putInt(out.size())
                 .put(magic())

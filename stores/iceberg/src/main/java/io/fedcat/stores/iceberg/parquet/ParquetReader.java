@@ -23,7 +23,7 @@ import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
-/** Streams the rows of one Parquet file, through DuckDB. */
+/** Streams the rows of one Parquet file. DuckDB reads those that an {@link OwnFile} cannot. */
 public final class ParquetReader implements BatchReader.Filler {
     /** Sets a batch's row from one of DuckDB's that is not null. */
     private interface Decoder {
@@ -49,6 +49,10 @@ public final class ParquetReader implements BatchReader.Filler {
 
     /** @param fields the batches' columns, and then the origin's */
     public static BatchReader open(FileIO io, DataFile file, List<FileField> fields) {
+        return OwnFile.open(io, file, fields).map(OwnFile::rows).orElseGet(() -> throughDuckDb(io, file, fields));
+    }
+
+    static BatchReader throughDuckDb(FileIO io, DataFile file, List<FileField> fields) {
         List<ScalarType> types =
                 FileField.withoutOrigin(fields).stream().map(FileField::type).toList();
         return BatchReader.of(types, file.rows(), new ParquetReader(io, file, fields, types));

@@ -64,6 +64,11 @@ final class ParquetTypes {
         };
     }
 
+    /** For a type of numbers other than boolean. */
+    static int bytesEach(SchemaElement element) {
+        return element.getType() == Type.INT32 || element.getType() == Type.FLOAT ? Integer.BYTES : Long.BYTES;
+    }
+
     private static SchemaElement asDecimal(SchemaElement element, ScalarType type) {
         element.setConverted_type(ConvertedType.DECIMAL)
                 .setPrecision(type.precision())

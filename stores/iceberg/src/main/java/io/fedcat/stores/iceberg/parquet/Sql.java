@@ -8,17 +8,18 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 
-/** The pieces of DuckDB's SQL with which Parquet is written and read. */
+/** The pieces of DuckDB's SQL with which Parquet is read. */
 final class Sql {
     private static @Nullable DuckDBConnection readers;
 
-    private static @Nullable DuckDBConnection writers;
+    private static @Nullable DuckDBConnection scanners;
 
     private Sql() {}
 
@@ -38,12 +39,12 @@ final class Sql {
         return readers.duplicate();
     }
 
-    /** For writing files. Writers share a database, since starting one takes several times as long as writing a small file. */
+    /** For short results. These share a database too. */
     static synchronized DuckDBConnection connectShared() throws SQLException {
-        if (writers == null) {
-            writers = connect(false);
+        if (scanners == null) {
+            scanners = connect(false);
         }
-        return writers.duplicate();
+        return scanners.duplicate();
     }
 
     private static DuckDBConnection connect(boolean streaming) throws SQLException {
@@ -100,15 +101,6 @@ final class Sql {
         return "%s(%s // 1000) AS %s".formatted(fromMicros, name(field), name(field));
     }
 
-    static String copy(String query, List<FileField> fields, String path) {
-        String ids = each(fields, field -> nameInFiles(field) + ": " + field.id());
-        String named = "SELECT %s FROM (%s)"
-                .formatted(each(fields, field -> name(field) + " AS " + nameInFiles(field)), query);
-        // Stock engines misread Bloom filters; see Misreadings.
-        return "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd, USE_TMP_FILE false, WRITE_BLOOM_FILTER false, FIELD_IDS {%s})"
-                .formatted(named, literal(path), ids);
-    }
-
     /** DuckDB takes each path as a pattern, so its wildcards are escaped. */
     static String paths(List<String> paths) {
         return "[" + each(paths, path -> literal(path.replaceAll("[*?\\[]", "[$0]"))) + "]";
@@ -135,10 +127,6 @@ final class Sql {
 
     static String name(FileField field) {
         return '"' + field.name() + '"';
-    }
-
-    private static String nameInFiles(FileField field) {
-        return '"' + field.nameInFiles() + '"';
     }
 
     static <T> String each(List<T> items, Function<T, String> sql) {

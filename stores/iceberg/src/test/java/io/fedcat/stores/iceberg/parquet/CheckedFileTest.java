@@ -19,7 +19,8 @@ class CheckedFileTest {
             throws IOException {
         byte[] column = new byte[2 * Checksums.MAX_PART_BYTES + 1000];
         new Random(1).nextBytes(column);
-        byte[] tail = Checksums.tail(List.of(Checksums.partOf(1, 0, column)), new byte[8]);
+        byte[] tail = Checksums.tail(
+                List.of(new Checksums.Part(1, 0, column.length, Checksums.of(column, column.length))), new byte[8]);
         Path path = directory.resolve("old" + Checksums.suffixFor(tail));
         Files.write(Files.write(path, column), tail, StandardOpenOption.APPEND);
 

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.Files;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,11 +33,14 @@ class MisreadingsTest {
             throws SQLException, IOException {
         String query = "SELECT %s AS v FROM range(1000)".formatted(value);
         Path earlier = dir.resolve("earlier.parquet");
-        Path present = dir.resolve("present.parquet");
 
         run("COPY (%s) TO '%s' (FORMAT parquet, FIELD_IDS {v: 1})".formatted(query, earlier));
-        run(Sql.copy(query, fields(written), present.toString()));
-        MisreadBounds.removeFrom(present, fields(written));
+        Path present;
+        try (Draft draft =
+                new Draft(new PlainFiles(), FileField.withOrigin(fields(written)), dir + "/present.parquet")) {
+            draft.addFile(new PlainFiles(), new io.fedcat.stores.DataFile(earlier.toString(), 1000, 0, Map.of()));
+            present = Path.of(draft.save().location());
+        }
 
         assertThat(misreading(earlier, read)).get().asString().contains(reason);
         assertThat(misreading(present, read)).isEmpty();

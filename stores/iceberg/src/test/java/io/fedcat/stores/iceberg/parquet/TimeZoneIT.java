@@ -40,7 +40,8 @@ class TimeZoneIT {
             List<FileField> fields = List.of(new FileField(1, "t", ScalarType.parse("timestamptz")));
             try (Connection database = Sql.connectStreaming();
                     Statement sql = database.createStatement()) {
-                sql.execute(Sql.copy("SELECT TIMESTAMP '1970-01-01' AS t", fields, arguments[0]));
+                sql.execute("COPY (SELECT TIMESTAMP '1970-01-01' AS t) TO '%s' (FORMAT parquet, FIELD_IDS {t: 1})"
+                        .formatted(arguments[0]));
                 try (ResultSet row =
                         sql.executeQuery("SELECT epoch_us(t) FROM " + Sql.readParquet(List.of(arguments[0]), fields))) {
                     row.next();

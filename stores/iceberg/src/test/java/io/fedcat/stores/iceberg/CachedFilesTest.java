@@ -29,8 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** DuckDB is the judge: it reads each file back, and writes the same rows for their metrics. */
-class QuickWriterTest {
+/** Copies between cached files. {@code DraftTest} has DuckDB judge the encoding. */
+class CachedFilesTest {
     private static final List<LaneRange> EVERYTHING =
             List.of(LaneRange.of(0, 0, Long.MAX_VALUE), LaneRange.of(1, 0, Long.MAX_VALUE));
 
@@ -84,7 +84,7 @@ class QuickWriterTest {
     }
 
     @Test
-    void copiesAFileOfAnOlderSchemaOrOfAnotherWriter() {
+    void copiesAFileOfAnOlderSchema() {
         events = events.add(3, "weight", "int");
         List<Row> rows = List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "old", -7));
         List<CachedFile> files = List.of(
@@ -117,9 +117,9 @@ class QuickWriterTest {
         assertThat(Files.readString(Path.of(file.path()), ISO_8859_1)).contains("fedcat version");
         assertThat(file.bytes()).isEqualTo(Files.size(Path.of(file.path())));
         assertThat(read(file)).isEqualTo(rows);
-        CachedFile byDuckDb = cache.write(1, events.all(), List.of(), List.of(range(0, Long.MAX_VALUE)), reader(rows));
-        assertThat(file.rows()).isEqualTo(byDuckDb.rows());
-        assertThat(file.metrics()).isEqualTo(byDuckDb.metrics());
+        CachedFile direct = cache.write(1, events.all(), List.of(), List.of(range(0, Long.MAX_VALUE)), reader(rows));
+        assertThat(file.rows()).isEqualTo(direct.rows());
+        assertThat(file.metrics()).isEqualTo(direct.metrics());
     }
 
     private CachedFile write(List<Selection> copied, List<Row> fresh) {

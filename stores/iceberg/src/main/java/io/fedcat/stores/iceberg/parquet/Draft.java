@@ -1,0 +1,203 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.io.FileIO;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Parquet file on its way to a store, with field ids, statistics and {@link Checksums}. Add its rows, {@link #finish} it, and then
+ * {@link #save} it. One thread at a time may use it.
+ */
+public final class Draft implements AutoCloseable {
+    /** Marks the files that {@link OwnFile} understands. It must change whenever their encoding does. */
+    static final String CREATED_BY = "fedcat version 3 (build batches)";
+
+    /** Rows wait in the heap until they make a row group. */
+    static final long GROUP_HEAP_BYTES = Math.min(96 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+    private static final int GROUP_ROWS = 1 << 17;
+
+    /** A smaller row group is encoded again, together with its neighbours, since a query pays for each. */
+    private static final int COPIED_ROWS = 1 << 15;
+
+    /** What the objects of a batch's column take, however few rows it has. */
+    private static final int HEAP_PER_COLUMN = 100;
+
+    private final List<FileField> fields;
+    private final Set<Integer> unreadable;
+    private final String location;
+    private final Spool spool;
+    private final ChunkEncoder encoder = new ChunkEncoder();
+    private final List<Checksums.Part> parts = new ArrayList<>();
+    private final List<RowGroup> groups = new ArrayList<>();
+    private final Set<FileField> withMisreadValues = new LinkedHashSet<>();
+    private final List<Batch> waiting = new ArrayList<>();
+    private int waitingRows;
+    private long waitingBytes;
+    private @Nullable DataFile finished;
+
+    /**
+     * @param fields the batches' columns, and then the origin's unless the file is to have none
+     * @param location ends with {@code .parquet}. The file's checksum goes before that.
+     */
+    public Draft(FileIO io, List<FileField> fields, String location) {
+        this(io, fields, location, Set.of());
+    }
+
+    /** @param unreadable the ids of the fields on which every reader is to fail */
+    public Draft(FileIO io, List<FileField> fields, String location, Set<Integer> unreadable) {
+        this.fields = fields;
+        this.unreadable = unreadable;
+        this.location = location;
+        this.spool = new Spool(io, location);
+        append(Checksums.EVERY_FIELD, ParquetFooter.magic());
+    }
+
+    public void add(Batch batch) {
+        if (batch.size() == 0) {
+            return;
+        }
+        if (waitingRows + batch.size() > GROUP_ROWS || waitingBytes >= GROUP_HEAP_BYTES) {
+            endGroup();
+        }
+        Batch whole = batch.withOriginColumns();
+        waiting.add(whole);
+        waitingRows += whole.size();
+        waitingBytes += whole.heapBytes() + (long) HEAP_PER_COLUMN * fields.size();
+    }
+
+    /** It does not close the reader. */
+    public void addAll(BatchReader rows) {
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            add(batch);
+        }
+    }
+
+    /** Adds all the rows of a stored file, without its other fields. Its large row groups are checked, but not decoded. */
+    public void addFile(FileIO io, io.fedcat.stores.DataFile file) {
+        Optional<OwnFile> opened = OwnFile.open(io, file, fields);
+        if (opened.isEmpty()) {
+            try (BatchReader rows = ParquetReader.throughDuckDb(io, file, fields)) {
+                addAll(rows);
+            }
+            return;
+        }
+        try (OwnFile own = opened.get()) {
+            for (RowGroup group : own.groups()) {
+                if (own.hasAllFields()
+                        && (group.getNum_rows() >= COPIED_ROWS || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
+                    endGroup();
+                    addGroup(group.getNum_rows(), field -> own.chunkOf(group, field));
+                } else {
+                    addAll(own.rowsOf(List.of(group)));
+                }
+            }
+        }
+    }
+
+    /** Says what the file will be once it has been saved. No more rows can be added. */
+    public DataFile finish() {
+        if (finished == null) {
+            endGroup();
+            FileMetaData footer = footer();
+            byte[] tail = Checksums.tail(parts, ParquetFooter.encode(footer));
+            spool.add(tail);
+            String note = withMisreadValues.isEmpty() ? MisreadValues.NONE_IN_NAME : "";
+            finished = DataFiles.builder(PartitionSpec.unpartitioned())
+                    .withPath(
+                            location.substring(0, location.lastIndexOf(".parquet")) + note + Checksums.suffixFor(tail))
+                    .withFormat(FileFormat.PARQUET)
+                    .withFileSizeInBytes(spool.size())
+                    .withMetrics(FileMetrics.of(footer, fields))
+                    .build();
+        }
+        return finished;
+    }
+
+    /** Finishes the file, and makes it durable. */
+    public DataFile save() {
+        DataFile file = finish();
+        spool.saveAs(file.location());
+        return file;
+    }
+
+    @Override
+    public void close() {
+        encoder.close();
+        spool.close();
+    }
+
+    private void endGroup() {
+        if (waitingRows > 0) {
+            addGroup(
+                    waitingRows,
+                    i -> encoder.encode(
+                            fields.get(i),
+                            waiting,
+                            i,
+                            !unreadable.contains(fields.get(i).id())));
+            waiting.clear();
+            waitingRows = 0;
+            waitingBytes = 0;
+        }
+    }
+
+    private void addGroup(long rows, IntFunction<EncodedChunk> chunkOfField) {
+        long start = spool.size();
+        long uncompressed = 0;
+        List<ColumnChunk> chunks = new ArrayList<>();
+        for (int i = 0; i < fields.size(); i++) {
+            FileField field = fields.get(i);
+            EncodedChunk chunk = chunkOfField.apply(i);
+            chunks.add(new ColumnChunk(0)
+                    .setMeta_data(EncodedChunk.moved(chunk.description(), spool.size())
+                            .setPath_in_schema(List.of(field.nameInFiles()))));
+            uncompressed += chunk.description().getTotal_uncompressed_size();
+            if (chunk.hasMisreadValue()) {
+                withMisreadValues.add(field);
+            }
+            append(field.id(), chunk.bytes());
+        }
+        groups.add(new RowGroup(chunks, uncompressed, rows)
+                .setFile_offset(start)
+                .setTotal_compressed_size(spool.size() - start));
+    }
+
+    private void append(int field, byte[] bytes) {
+        parts.addAll(Checksums.partsOf(field, spool.size(), bytes));
+        spool.add(bytes);
+    }
+
+    private FileMetaData footer() {
+        List<SchemaElement> schema =
+                new ArrayList<>(List.of(new SchemaElement("table").setNum_children(fields.size())));
+        fields.forEach(field -> schema.add(ParquetTypes.elementOf(field)));
+        FileMetaData footer = new FileMetaData(
+                        1,
+                        schema,
+                        groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
+                        groups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+        MisreadValues.note(footer, List.copyOf(withMisreadValues));
+        return footer;
+    }
+}
