@@ -2,11 +2,17 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +25,10 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
     private static final int MAX_PARTS = 256;
 
     private static final int MAX_RANGES_OF_PART = 256;
+    private static final String VARIANT = "cached";
 
-    /** Takes up to {@code max} of the cached splits. */
-    static CachedFiles among(List<Split> splits, long max, Stores stores, TableScan scan, Database database) {
+    /** Takes up to {@code max} of the cached splits. For {@code atEnd}, see {@link LocalFile#of}. */
+    static CachedFiles among(List<Split> splits, long max, Stores stores, TableScan scan, Consumer<Runnable> atEnd) {
         List<Split.OfCache> cached = splits.stream()
                 .filter(Split.OfCache.class::isInstance)
                 .map(Split.OfCache.class::cast)
@@ -30,12 +37,35 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                 .filter(split -> !split.whole() && split.ranges().size() <= MAX_RANGES_OF_PART)
                 .limit(MAX_PARTS);
         Map<Split.OfCache, LocalFile> files = new ConcurrentHashMap<>();
-        Stream.concat(parts, cached.stream().filter(Split.OfCache::whole)).limit(max).toList().parallelStream()
+        Stream.concat(parts, cached.stream().filter(Split.OfCache::whole))
+                .limit(max)
                 .forEach(split -> scan.fileOf(split)
-                        .flatMap(file -> LocalFile.copied(file, database))
-                        .filter(file -> isSound(file, stores, scan))
+                        .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
                         .ifPresent(file -> files.put(split, file)));
+        if (!files.isEmpty()) {
+            Set<Object> needed = LocalFile.partsFor(
+                    stores, scan, TableCache.homeOf(scan.table()).orElseThrow());
+            Threads.forEach(
+                    files.entrySet().stream()
+                            .filter(file -> !file.getValue().isReady(needed))
+                            .toList(),
+                    file -> {
+                        try {
+                            stores.cache(scan.table())
+                                    .fetch(() -> file.getValue().prepare(stores, scan, needed));
+                        } catch (StoreException goneDamagedOrSilent) {
+                            files.remove(file.getKey());
+                        }
+                    });
+        }
         return new CachedFiles(files);
+    }
+
+    /** A busy table replaces its cached files within seconds, and their copies would otherwise fill all the room. */
+    static void forgetReplaced(Table table, Cover cover) {
+        Set<String> live =
+                cover.pieces().stream().map(piece -> piece.file().path()).collect(Collectors.toSet());
+        LocalCopyCache.ifInUse().ifPresent(copies -> copies.forget(table.id(), VARIANT, path -> !live.contains(path)));
     }
 
     List<LocalFile> whole() {
@@ -50,14 +80,5 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                 .filter(file -> !file.getKey().whole())
                 .map(file -> new ParquetScan.Part(file.getValue(), file.getKey().ranges()))
                 .toList();
-    }
-
-    private static boolean isSound(LocalFile file, Stores stores, TableScan scan) {
-        try {
-            stores.cache(scan.table()).fetch(() -> file.prepare(stores, scan));
-            return true;
-        } catch (StoreException goneDamagedOrSilent) {
-            return false;
-        }
     }
 }

@@ -1,8 +1,8 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.stores.error.MissingDataException;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -10,7 +10,7 @@ import java.sql.Statement;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Objects;
-import java.util.Properties;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,14 +18,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
-import org.duckdb.DuckDBFunctions;
-import org.duckdb.DuckDBTableFunction;
-import org.duckdb.DuckDBTableFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** The in-memory DuckDB of one query. All that runs in it is one transaction, so {@code now()} stands still. */
+/**
+ * One query's use of a DuckDB. All that runs in it is one transaction, so {@code now()} stands still, and all that it defines is undone
+ * when it is closed.
+ */
 final class Database implements AutoCloseable {
     private static final Pattern MISSING_FILE =
             Pattern.compile("No files found that match the pattern \"(.*)\"|Cannot open file \"(.*)\": No such file");
@@ -33,47 +32,33 @@ final class Database implements AutoCloseable {
             Pattern.compile("^Catalog Error: Table with name \"?(.+?)\"? does not exist");
     private static final String LOST_MESSAGE = "Invalid result set";
 
+    private final Instance instance;
     private final Connection connection;
     private final AtomicReference<@Nullable RuntimeException> scanFailure = new AtomicReference<>();
     private final Set<String> allowedFiles = new HashSet<>();
+    private final Set<String> allowedDirectories = new HashSet<>();
 
     private final Queue<Runnable> afterClose = new ConcurrentLinkedQueue<>();
 
     /** Guarded by this object's lock, so that no interrupt reaches a connection that has been freed. */
     private boolean closed;
 
-    private Database(Connection connection) {
-        this.connection = connection;
-    }
+    private volatile boolean spoilt;
 
-    static Database open(SqlOptions options) {
-        return Databases.open(options);
-    }
-
-    static Database start(SqlOptions options) {
-        Properties settings = new Properties();
-        settings.setProperty("threads", Integer.toString(options.threads()));
-        settings.setProperty("memory_limit", options.memoryMib() + "MiB");
-        settings.setProperty("temp_directory", SpillDirectory.forOneDatabase().toString());
-        settings.setProperty("autoinstall_known_extensions", "false");
-        settings.setProperty("autoload_known_extensions", "false");
-        // These two keep memory from growing with the table. Keep preserve_insertion_order on by default: without it, a
-        // stream
-        // ignores even ORDER BY.
-        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
-        settings.setProperty("enable_external_file_cache", "false");
-        try {
-            Database database = new Database(DriverManager.getConnection("jdbc:duckdb:", settings));
-            database.execute("SET TimeZone = 'UTC'");
-            return database;
-        } catch (SQLException e) {
-            throw new QueryException("could not start DuckDB: " + e.getMessage(), e);
-        }
-    }
-
-    /** From here on {@code now()} stands still, so a database that was started ahead of time must not begin before its query. */
-    void begin() {
+    Database(Instance instance) {
+        this.instance = instance;
+        this.connection = instance.connect();
         execute("BEGIN");
+    }
+
+    /** One that may open any file, until it is confined. */
+    static Database open(SqlOptions options) {
+        return new Database(Instances.unconfined(options));
+    }
+
+    /** Keeps its DuckDB from any other query, since this one may leave something behind. */
+    void spoil() {
+        spoilt = true;
     }
 
     void execute(String sql) {
@@ -89,14 +74,40 @@ final class Database implements AutoCloseable {
         Collections.addAll(allowedFiles, paths);
     }
 
-    /** Denies DuckDB all files but the allowed ones and its own temporary directory. Nothing can undo this. */
-    void confine(Sandbox sandbox) {
-        if (!allowedFiles.isEmpty()) {
-            setVariable("allowed_files", String.join("\0", allowedFiles));
-            execute("SET allowed_paths = string_split(getvariable('allowed_files'), chr(0))");
+    /** As {@link #allowFiles}, for a directory that has only files of one of the query's tables. */
+    void allowDirectory(Path directory) {
+        allowedDirectories.add(directory.toString());
+    }
+
+    /** What its views read. */
+    Reach needs(Sandbox sandbox, Set<Long> tables) {
+        return new Reach(sandbox, tables, allowedDirectories, allowedFiles);
+    }
+
+    /**
+     * Denies DuckDB everything but this and its own temporary directory. Nothing can undo that.
+     *
+     * @return what it was confined to by an earlier query, if that does not cover this. It is then of no use.
+     */
+    Optional<Reach> confine(Reach needed) {
+        Reach earlier = instance.reach();
+        if (earlier != null) {
+            return Optional.of(earlier).filter(reach -> !reach.covers(needed));
         }
+        instance.noteConfinedTo(needed);
+        afterClose(() -> Instances.keepASpare(instance.options()));
+        allow("allowed_paths", "allowed_files", needed.files());
+        allow("allowed_directories", "allowed_directories", needed.directories());
         execute("SET max_temp_directory_size = '%sMiB'; SET enable_external_access = false"
-                .formatted(sandbox.maxSpillMib()));
+                .formatted(needed.sandbox().maxSpillMib()));
+        return Optional.empty();
+    }
+
+    private void allow(String setting, String variable, Set<String> paths) {
+        if (!paths.isEmpty()) {
+            setVariable(variable, String.join("\0", paths));
+            execute("SET %s = string_split(getvariable('%s'), chr(0))".formatted(setting, variable));
+        }
     }
 
     void setVariable(String name, String value) {
@@ -127,22 +138,15 @@ final class Database implements AutoCloseable {
         }
     }
 
-    void register(String name, DuckDBTableFunction<?, ?, ?> function) {
-        try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
-            builder.withName(name)
-                    .withProjectionPushdown()
-                    .withFunction(function)
-                    .register(connection);
-            // The driver lists every function that was ever registered, which would be a leak of one a query.
-            DuckDBDriver.clearFunctionsRegistry();
-        } catch (SQLException e) {
-            throw explain(e);
-        }
+    /** Returns the SQL that calls it. */
+    String register(SplitFunction function) {
+        return instance.functions().add(function);
     }
 
     /** Makes what is running, or the next fetch of a streaming result, fail soon. Any thread may call this. */
     synchronized void interrupt() {
         if (!closed) {
+            spoil();
             Interrupts.send(connection);
         }
     }
@@ -164,10 +168,13 @@ final class Database implements AutoCloseable {
 
     /** Undoes all that was defined, and stops streaming, so that errors keep their messages. */
     void restartWithoutStreaming() {
+        spoil();
         execute("ROLLBACK; SET %s = false; BEGIN".formatted(DuckDBDriver.JDBC_STREAM_RESULTS));
     }
 
     RuntimeException explain(SQLException error) {
+        // Some errors leave the whole of DuckDB unusable.
+        spoil();
         RuntimeException failure = scanFailure.get();
         if (failure != null) {
             return failure;
@@ -185,29 +192,28 @@ final class Database implements AutoCloseable {
                 error);
     }
 
-    /** No scan runs once this returns. A second connection keeps the database alive, so that it can shut down in the background. */
+    /** No scan runs once this returns. */
     @Override
     public void close() {
         synchronized (this) {
+            if (closed) {
+                return;
+            }
             closed = true;
         }
-        try (Connection closing = connection) {
-            if (!closing.isClosed()) {
-                Connection last = closing.unwrap(DuckDBConnection.class).duplicate();
-                afterClose(() -> Databases.inBackgroundIfFree(() -> closeLast(last)));
-            }
+        try {
+            connection.close();
         } catch (SQLException e) {
             throw explain(e);
         } finally {
+            instance.functions().clear();
+            if (!spoilt && instance.isWorthKeeping()) {
+                Instances.giveBack(instance);
+            } else {
+                Instances.shutDown(instance);
+                Instances.keepASpare(instance.options());
+            }
             Stream.generate(afterClose::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
-        }
-    }
-
-    private static void closeLast(Connection last) {
-        try {
-            last.close();
-        } catch (SQLException e) {
-            throw new QueryException("could not stop DuckDB: " + e.getMessage(), e);
         }
     }
 }

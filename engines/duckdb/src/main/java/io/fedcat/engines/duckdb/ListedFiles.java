@@ -11,8 +11,10 @@ import io.fedcat.stores.Stores;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,19 +33,24 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
         try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
             List<Split.OfFile> seen =
                     splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
-            List<Split.OfFile> first = seen.stream()
-                    .limit(most)
-                    .flatMap(split -> scan.fileOf(split).stream())
-                    .toList();
-            List<FileAccess> access = (source.showsAttachedTable() ? first.parallelStream() : first.stream())
-                    .map(split -> scan.access(stores, split))
-                    .toList();
-            List<LocalFile> files = IntStream.range(0, first.size())
-                    .mapToObj(i -> LocalFile.of(first.get(i), access.get(i), database))
-                    .flatMap(Optional::stream)
-                    .toList();
+            List<LocalFile> files =
+                    localFiles(seen.stream().limit(most).toList(), stores, scan, source, database::afterClose);
             return new ListedFiles(scan, source, files, files.size() == seen.size());
         }
+    }
+
+    /** For {@code atEnd}, see {@link LocalFile#of}. */
+    static List<LocalFile> localFiles(
+            List<Split.OfFile> splits, Stores stores, TableScan scan, Source source, Consumer<Runnable> atEnd) {
+        List<Split.OfFile> files =
+                splits.stream().flatMap(split -> scan.fileOf(split).stream()).toList();
+        List<FileAccess> access = (source.showsAttachedTable() ? files.parallelStream() : files.stream())
+                .map(split -> scan.access(stores, split))
+                .toList();
+        return IntStream.range(0, files.size())
+                .mapToObj(i -> LocalFile.of(scan, files.get(i), access.get(i), atEnd))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Lists the other files, anew for each call. */
@@ -60,8 +67,16 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
                         == null);
     }
 
-    /** Checks the columns that the scan reads, and fetches those of remote files, on all cores. */
+    /** Checks the columns that the scan reads, and fetches those of remote files, many at once. */
     void check(Stores stores, BooleanSupplier cancelled) {
-        files.parallelStream().filter(file -> !cancelled.getAsBoolean()).forEach(file -> file.prepare(stores, scan));
+        if (files.isEmpty()) {
+            return;
+        }
+        Set<Object> needed = LocalFile.partsFor(stores, scan, source);
+        Threads.forEach(files.stream().filter(file -> !file.isReady(needed)).toList(), file -> {
+            if (!cancelled.getAsBoolean()) {
+                file.prepare(stores, scan, needed);
+            }
+        });
     }
 }

@@ -7,11 +7,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,44 +24,85 @@ import org.jspecify.annotations.Nullable;
  * until its room is needed. A copy has only the columns that were read, but counts with its full size.
  */
 final class LocalCopyCache {
-    /** The system property that sets the size of the process's cache, in MiB. */
+    /** The system property that sets the room for copies, in MiB. */
     static final String SIZE_PROPERTY = "fedcat.copies.mib";
 
     private static final long DEFAULT_MAX_BYTES = 16L << 30;
+    private static final Duration MAX_UNUSED = Duration.ofHours(1);
+
+    /** A query whose cut is a moment older may be about to ask for a file that the newest cut lacks. */
+    private static final Duration KEEP_REPLACED = Duration.ofSeconds(2);
+
+    /** DuckDB would take a backslash for a separator. */
+    private static final Pattern UNSAFE = Pattern.compile("[^\\w.-]");
+
     private static @Nullable LocalCopyCache ofProcess;
 
     private final Path directory;
-    private final long maxBytes;
-    /** By the remote path, the least recently used first. */
-    private final Map<String, Copy> copies = new LinkedHashMap<>(16, 0.75f, true);
+    private long maxBytes;
 
+    /** The least recently used comes first. */
+    private final Map<Key, Copy> copies = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Map<Long, Path> directories = new HashMap<>();
+    private @Nullable Sharing sharing;
     private long bytes;
     private long created;
 
+    /** It has the length because another program may have replaced an attached file. */
+    private record Key(long table, String variant, long bytes, String path) {}
+
+    /** @param callers who may read this process's copies */
+    private record Sharing(SharedCopies shared, String callers) {}
+
+    private record Entry(SharedCopies shared, Path path) {}
+
     /** One file's copy. It is not deleted between {@link #acquire} and {@link #release}. */
     final class Copy {
+        private final Key key;
         private final Path path;
-        private final long size;
+        private final @Nullable Entry entry;
+        private final CheckedColumns checked;
         private int users;
+        private long usedAt;
 
-        private Copy(Path path, long size) {
+        private Copy(Key key, Path path, @Nullable Entry entry) {
+            this.key = key;
             this.path = path;
-            this.size = size;
+            this.entry = entry;
+            this.checked = new CheckedColumns(path);
         }
 
         Path path() {
             return path;
         }
 
+        boolean has(Set<?> parts) {
+            return checked.has(parts);
+        }
+
         /** Lets one thread at a time write to the copy, so that queries which need the same columns fetch them once. */
-        synchronized void fill(Consumer<Path> copyTo) {
-            copyTo.accept(path);
+        synchronized void fill(Set<?> parts, Consumer<Path> copyTo) {
+            if (has(parts)) {
+                return;
+            }
+            Runnable fill = () -> checked.check(parts, () -> copyTo.accept(path));
+            if (entry == null) {
+                fill.run();
+            } else {
+                entry.shared().inTurn(entry.path(), fill);
+            }
         }
 
         void release() {
             synchronized (LocalCopyCache.this) {
                 users--;
+                usedAt = System.nanoTime();
             }
+        }
+
+        private boolean isUnusedFor(Duration time) {
+            return users == 0 && System.nanoTime() - usedAt >= time.toNanos();
         }
     }
 
@@ -65,15 +111,12 @@ final class LocalCopyCache {
         this.maxBytes = maxBytes;
     }
 
-    /** It lies in a private temporary directory, takes at most a quarter of the free space, and is deleted when the process exits. */
+    /** It lies in a private temporary directory, and is deleted when the process exits. */
     static synchronized LocalCopyCache ofThisProcess() {
         if (ofProcess == null) {
             try {
                 Path directory = TemporaryDirectories.create("copies");
-                long usual = Math.min(
-                        DEFAULT_MAX_BYTES, Files.getFileStore(directory).getUsableSpace() / 4);
-                long room = Long.getLong(SIZE_PROPERTY, usual >> 20) << 20;
-                ofProcess = new LocalCopyCache(directory, room / Long.getLong(SqlEngine.SHARERS_PROPERTY, 1));
+                ofProcess = new LocalCopyCache(directory, roomIn(directory));
                 Runtime.getRuntime().addShutdownHook(new Thread(ofProcess::deleteAll));
             } catch (IOException e) {
                 throw new QueryException("could not make a temporary directory for copies of remote files", e);
@@ -82,50 +125,131 @@ final class LocalCopyCache {
         return ofProcess;
     }
 
+    static synchronized Optional<LocalCopyCache> ifInUse() {
+        return Optional.ofNullable(ofProcess);
+    }
+
+    /** Unless it is set, at most a quarter of the free space. */
+    static long roomIn(Path directory) throws IOException {
+        long usual = Math.min(DEFAULT_MAX_BYTES, Files.getFileStore(directory).getUsableSpace() / 4);
+        return Long.getLong(SIZE_PROPERTY, usual >> 20) << 20;
+    }
+
+    /** From now on, its copies are those of the other processes that serve the same callers, and it has no room of its own. */
+    synchronized void share(SharedCopies shared, String callers) {
+        sharing = new Sharing(shared, callers);
+    }
+
+    synchronized void limitTo(long room) {
+        maxBytes = room;
+    }
+
+    /** Where the copies of one table's files are, and nothing else. */
+    synchronized Path directoryOf(long table) {
+        return directories.computeIfAbsent(table, id -> directory.resolve("table-" + id));
+    }
+
     /**
      * A file that exists, but may be empty. There is none if running queries use all the room.
      *
      * @param variant tells apart copies of one file with different footers
      */
-    synchronized Optional<Copy> acquire(DataFile file, String variant) {
-        // Another program may have replaced an attached file.
-        String key = variant + " " + file.bytes() + " " + file.path();
-        Copy copy = copies.get(key);
+    synchronized Optional<Copy> acquire(long table, DataFile file, String variant) {
+        Key key = new Key(table, variant, file.bytes(), file.path());
         try {
-            if (copy == null) {
-                if (!makeRoom(file.bytes())) {
-                    return Optional.empty();
-                }
-                // The end of a file's name has its checksum. DuckDB would take a backslash in it for a separator.
-                String name = file.path().replaceFirst(".*/", "").replaceAll("[^\\w.-]", "_");
-                copy = new Copy(
-                        directory.resolve(created++ + "-" + name.substring(Math.max(0, name.length() - 64))),
-                        file.bytes());
-                copies.put(key, copy);
-                bytes += copy.size;
-            }
+            Copy copy = copies.get(key);
             // A cleaner of the temporary directory may have removed it.
-            if (!Files.exists(copy.path)) {
-                Files.createFile(copy.path);
+            if (copy != null && !Files.exists(copy.path)) {
+                delete(copy);
+                copy = null;
             }
+            Optional<Copy> found = copy == null ? create(key) : Optional.of(copy);
+            found.ifPresent(taken -> taken.users++);
+            return found;
         } catch (IOException noDisk) {
             return Optional.empty();
         }
-        copy.users++;
+    }
+
+    /** Deletes the copies of those files of a table that it no longer has. */
+    synchronized void forget(long table, String variant, Predicate<String> isReplaced) {
+        deleteIf(copy -> copy.key.table() == table
+                && copy.key.variant().equals(variant)
+                && copy.isUnusedFor(KEEP_REPLACED)
+                && isReplaced.test(copy.key.path()));
+    }
+
+    /** Deletes what has long been unused. While the shared room is nearly full, it also gives up what it has beyond these bytes. */
+    synchronized void tidy(long fairBytes) {
+        deleteIf(copy -> copy.isUnusedFor(MAX_UNUSED));
+        try {
+            for (Copy copy : List.copyOf(copies.values())) {
+                if (bytes <= fairBytes || sharing == null || !sharing.shared().isNearlyFull()) {
+                    return;
+                }
+                if (copy.isUnusedFor(KEEP_REPLACED)) {
+                    delete(copy);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Optional<Copy> create(Key key) throws IOException {
+        // The end of a file's name has its checksum.
+        String name = UNSAFE.matcher(key.path().substring(key.path().lastIndexOf('/') + 1))
+                .replaceAll("_");
+        Path parent = directoryOf(key.table());
+        if (!Files.isDirectory(parent)) {
+            Files.createDirectory(parent);
+        }
+        Entry entry = sharing == null
+                ? null
+                : new Entry(sharing.shared(), sharing.shared().entryOf(sharing.callers() + "\0" + key, key.bytes()));
+        Copy copy =
+                new Copy(key, parent.resolve(created++ + "-" + name.substring(Math.max(0, name.length() - 64))), entry);
+        while (!place(copy)) {
+            Optional<Copy> oldest =
+                    copies.values().stream().filter(other -> other.users == 0).findFirst();
+            if (key.bytes() > maxBytes || oldest.isEmpty()) {
+                return Optional.empty();
+            }
+            delete(oldest.get());
+        }
+        copies.put(key, copy);
+        bytes += key.bytes();
         return Optional.of(copy);
     }
 
-    private boolean makeRoom(long needed) throws IOException {
-        Iterator<Copy> oldestFirst = copies.values().iterator();
-        while (needed <= maxBytes && bytes + needed > maxBytes && oldestFirst.hasNext()) {
-            Copy copy = oldestFirst.next();
-            if (copy.users == 0) {
-                Files.deleteIfExists(copy.path);
-                oldestFirst.remove();
-                bytes -= copy.size;
-            }
+    private boolean place(Copy copy) throws IOException {
+        if (copy.entry != null) {
+            return copy.entry.shared().link(copy.entry.path(), copy.path);
         }
-        return bytes + needed <= maxBytes;
+        if (bytes + copy.key.bytes() > maxBytes) {
+            return false;
+        }
+        Files.createFile(copy.path);
+        return true;
+    }
+
+    private void deleteIf(Predicate<Copy> unwanted) {
+        try {
+            for (Copy copy : copies.values().stream().filter(unwanted).toList()) {
+                delete(copy);
+            }
+        } catch (IOException ignored) {
+            // The copy still counts, and is tried again.
+        }
+    }
+
+    private void delete(Copy copy) throws IOException {
+        Files.deleteIfExists(copy.path);
+        copies.remove(copy.key);
+        bytes -= copy.key.bytes();
+        if (copy.entry != null) {
+            copy.entry.shared().deleteIfUnwanted(copy.entry.path());
+        }
     }
 
     private synchronized void deleteAll() {

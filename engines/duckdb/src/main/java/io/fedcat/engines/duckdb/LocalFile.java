@@ -2,12 +2,17 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
 import java.nio.file.Files;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,29 +21,39 @@ import org.jspecify.annotations.Nullable;
  * @param copy null if DuckDB may open the file itself
  */
 record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
-    /** Empty for a file that DuckDB may not read, or whose copy has no room. A copy stays until the database is closed. */
-    static Optional<LocalFile> of(Split.OfFile split, FileAccess access, Database database) {
+    /**
+     * Empty for a file that DuckDB may not read, or whose copy has no room.
+     *
+     * @param atEnd is given what to run once a copy is no longer read
+     */
+    static Optional<LocalFile> of(TableScan scan, Split.OfFile split, FileAccess access, Consumer<Runnable> atEnd) {
         if (access.equals(FileAccess.AS_ROWS)) {
             return Optional.empty();
         }
         if (access instanceof FileAccess.Mended mended) {
-            return copied(split, mended.variant(), database);
+            return copied(scan, split, mended.variant(), atEnd);
         }
         return new Location(split.file().path()).mayBeOpenedByName()
                 ? Optional.of(new LocalFile(split, null))
-                : copied(split, database);
+                : copied(scan, split, "", atEnd);
     }
 
-    /** As {@link #of}, but it copies a local file too, which must be one of fedcat's own. */
-    static Optional<LocalFile> copied(Split.OfFile split, Database database) {
-        return copied(split, "", database);
+    /** As {@link #of}, but it copies a local file too. */
+    static Optional<LocalFile> copied(TableScan scan, Split.OfFile split, String variant, Consumer<Runnable> atEnd) {
+        return LocalCopyCache.ofThisProcess()
+                .acquire(scan.table().id(), split.file(), variant)
+                .map(copy -> {
+                    atEnd.accept(copy::release);
+                    return new LocalFile(split, copy);
+                });
     }
 
-    private static Optional<LocalFile> copied(Split.OfFile split, String variant, Database database) {
-        return LocalCopyCache.ofThisProcess().acquire(split.file(), variant).map(copy -> {
-            database.afterClose(copy::release);
-            return new LocalFile(split, copy);
-        });
+    /** Names what a scan needs of each file of a source: its fields, and the footer, as read by a store that may read the file. */
+    static Set<Object> partsFor(Stores stores, TableScan scan, Source source) {
+        Set<Object> parts = new HashSet<>();
+        Projection.of(scan.table(), source, scan.columns()).fields().forEach(field -> parts.add(field.name()));
+        parts.add(stores.files(scan.table(), source));
+        return parts;
     }
 
     String path() {
@@ -58,12 +73,17 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
         }
     }
 
+    /** Whether {@link #prepare} has nothing to do. */
+    boolean isReady(Set<Object> parts) {
+        return copy != null && copy.has(parts);
+    }
+
     /** Checks the scan's columns, and fetches them if a copy lacks them. DuckDB checks no checksum by itself. */
-    void prepare(Stores stores, TableScan scan) {
+    void prepare(Stores stores, TableScan scan, Set<Object> parts) {
         if (copy == null) {
             scan.check(stores, split);
         } else {
-            copy.fill(path -> scan.copy(stores, split, path));
+            copy.fill(parts, path -> scan.copy(stores, split, path));
         }
     }
 }

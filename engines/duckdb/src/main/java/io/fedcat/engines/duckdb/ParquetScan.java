@@ -1,5 +1,6 @@
 package io.fedcat.engines.duckdb;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.model.change.LaneRange;
@@ -8,6 +9,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.Projection;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -63,7 +65,7 @@ record ParquetScan(Database database, Table table, Source source) {
         database.setVariable(variable, files.stream().map(this::allowedPattern).collect(joining("\0")));
         // Given a schema, DuckDB expects one row, and would order its joins by that. An attached file's bounds may
         // leave out NaN.
-        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, can_have_nan = true, explicit_cardinality = %s)"
+        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, can_have_nan = true, hive_partitioning = false, explicit_cardinality = %s)"
                 .formatted(
                         variable,
                         fields,
@@ -91,7 +93,12 @@ record ParquetScan(Database database, Table table, Source source) {
     private String allowedPattern(LocalFile file) {
         String pattern = GLOB_CHARACTER.matcher(file.path()).replaceAll("[$0]");
         // DuckDB checks a pattern, and then the file that matches it.
-        database.allowFiles(file.path(), pattern);
+        if (file.copy() == null) {
+            database.allowFiles(file.path(), pattern);
+        } else if (!pattern.equals(file.path())) {
+            // Only the temporary directory can have such a name.
+            database.allowDirectory(requireNonNull(Path.of(pattern).getParent()));
+        }
         return pattern;
     }
 }

@@ -75,7 +75,8 @@ final class Pipes {
         JsonNode echo = ParsedQuery.treeOf(database, ECHO);
         echo.withObject("/statements/0/node/from_table/function/arguments/0").set("expression", argument);
         // An error would abort the transaction of the query's own database.
-        try (Database scratch = Database.start(SqlOptions.forThreads(1))) {
+        try (Database scratch = Database.open(SqlOptions.forThreads(1))) {
+            scratch.spoil();
             String sql = scratch.text("SELECT json_deserialize_sql(%s)".formatted(Sql.string(echo.toString())));
             return stringsInValue(Trees.parse(scratch.text(sql))).toList();
         } catch (QueryException noConstant) {

@@ -1,6 +1,7 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Cut;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -56,6 +57,10 @@ public final class QueryResult implements AutoCloseable {
     /** The cut that it reads. A query that names no table has none. */
     public Optional<Cut> cut() {
         return Optional.ofNullable(held).map(HeldCut::cut);
+    }
+
+    List<TableScan> scans() {
+        return views.stream().map(TableView::scan).toList();
     }
 
     public List<ResultColumn> columns() {

@@ -10,10 +10,7 @@ import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /**
@@ -26,12 +23,6 @@ final class ReadAhead {
 
     /** The rest of a split with large values is read when DuckDB asks for it. */
     private static final long MAX_BYTES_OF_SPLIT = 2 << 20;
-
-    private static final ExecutorService READERS = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "read-ahead");
-        thread.setDaemon(true);
-        return thread;
-    });
 
     private final Stores stores;
     private final TableScan scan;
@@ -47,9 +38,8 @@ final class ReadAhead {
 
     /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
     static Supplier<Cover> cover(Stores stores, Table table) {
-        CompletableFuture<Cover> cover =
-                CompletableFuture.supplyAsync(() -> stores.cache(table).available(table), READERS);
-        return () -> await(cover);
+        CompletableFuture<Cover> cover = Threads.start(() -> stores.cache(table).available(table));
+        return () -> Threads.await(cover);
     }
 
     /** Starts on the short ranges among these splits. Closing the database closes the readers that were not taken. */
@@ -57,7 +47,7 @@ final class ReadAhead {
         splits.stream()
                 .filter(split -> !(split instanceof Split.OfCache) && split.mostRows() <= MAX_ROWS_OF_SPLIT)
                 .limit(MAX_SPLITS)
-                .forEach(split -> started.put(split, CompletableFuture.supplyAsync(() -> buffer(split), READERS)));
+                .forEach(split -> started.put(split, Threads.start(() -> buffer(split))));
         database.afterClose(() -> started.values().forEach(ReadAhead::discard));
     }
 
@@ -70,17 +60,9 @@ final class ReadAhead {
         }
         List<Integer> places =
                 wanted.columns().stream().map(scan.columns()::indexOf).toList();
-        return await(reading)
+        return Threads.await(reading)
                 .map(batch ->
                         batch.withColumns(places.stream().map(batch::column).toList()));
-    }
-
-    private static <T> T await(CompletableFuture<T> work) {
-        try {
-            return work.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nobody needs these rows, so nobody needs their errors.

@@ -8,20 +8,21 @@ import io.fedcat.stores.cache.Cover;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers SQL queries over federated tables. It is safe for any number of threads.
  *
- * <p>Each query gets one cut of all the tables that it names, and a DuckDB of its own in which each of them is a view
- * of that cut. So a query has no way to see a second version, or anything that another query left behind.
+ * <p>Each query gets one cut of all the tables that it names, and a DuckDB to itself, in which each of them is a view
+ * of that cut. The views go with the query's transaction, and a DuckDB that may have been changed in any other way is shut down. So a query has no
+ * way to see a second version, or anything that another query left behind.
  */
 public final class SqlEngine {
-    /** The system property that says how many processes share the room for copies of remote files. */
-    public static final String SHARERS_PROPERTY = "fedcat.copies.sharers";
-
     private final Stores stores;
     private final SqlOptions options;
     private final @Nullable Sandbox sandbox;
@@ -50,20 +51,35 @@ public final class SqlEngine {
      * @throws io.fedcat.stores.error.StoreException if a store cannot give its share of the cut
      */
     public QueryResult query(String sql, CutSource cuts) {
-        Database database = Database.open(options);
-        HeldCut held = null;
+        ParsedQuery query = parseWithSchemas(sql);
+        HeldCut held = query.tables().isEmpty() ? null : cuts.take(query.tables());
         try {
-            ParsedQuery query = parse(database, sql).withSchemas(database);
-            if (!query.keepsOrder()) {
-                // To keep the order in which they were read, DuckDB would pull all the splits through one thread.
-                database.execute("SET preserve_insertion_order = false");
-            }
-            held = query.tables().isEmpty() ? null : cuts.take(query.tables());
             List<Table> tables = held == null
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
+            return plan(query, held, tables, null);
+        } catch (RuntimeException e) {
+            if (held != null) {
+                held.close();
+            }
+            throw e;
+        }
+    }
+
+    /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
+    private QueryResult plan(ParsedQuery query, @Nullable HeldCut held, List<Table> tables, @Nullable Reach tooNarrow) {
+        Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
+        try {
+            // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
+            // that setting, though, a stream ignores even ORDER BY.
+            database.execute("SET preserve_insertion_order = " + query.keepsOrder());
             List<TableView> views = define(database, query, tables);
-            confine(database);
+            Optional<Reach> earlier = confine(database, tables, tooNarrow);
+            if (earlier.isPresent()) {
+                database.spoil();
+                database.close();
+                return plan(query, held, tables, earlier.get());
+            }
             return new QueryResult(
                     database,
                     database.prepare(query.text()),
@@ -72,24 +88,22 @@ public final class SqlEngine {
                     () -> prepareAgain(database, query, tables));
         } catch (RuntimeException e) {
             database.close();
-            if (held != null) {
-                held.close();
-            }
             throw e;
         }
     }
 
     /** Finds a query's columns and parameters under the schemas of a cut. It opens no store, and throws as {@link #query} does. */
     public Description describe(String sql, CutSource cuts) {
-        try (Database database = Database.open(options)) {
-            confine(database);
-            ParsedQuery query = parse(database, sql).withSchemas(database);
-            List<Table> tables = List.of();
-            if (!query.tables().isEmpty()) {
-                try (HeldCut held = cuts.take(query.tables())) {
-                    tables = query.tables().stream().map(held.cut()::table).toList();
-                }
+        ParsedQuery query = parseWithSchemas(sql);
+        List<Table> tables = List.of();
+        if (!query.tables().isEmpty()) {
+            try (HeldCut held = cuts.take(query.tables())) {
+                tables = query.tables().stream().map(held.cut()::table).toList();
             }
+        }
+        try (Database database = open(query, tables)) {
+            // It needs no more than any query of these tables, so no earlier reach is too narrow.
+            confine(database, tables, null);
             createSchemas(database, query);
             tables.forEach(table -> database.execute(
                     "CREATE VIEW %s AS %s".formatted(query.schemas().nameOf(table.name()), TableView.noRows(table))));
@@ -107,8 +121,14 @@ public final class SqlEngine {
      * @param constants a SQL expression for each parameter, in order
      */
     public String withParameters(String sql, List<String> constants) {
-        try (Database database = Database.open(options)) {
+        try (Database database = new Database(Instances.any(options))) {
             return Placeholders.fill(parse(database, sql), constants);
+        }
+    }
+
+    private ParsedQuery parseWithSchemas(String sql) {
+        try (Database database = new Database(Instances.any(options))) {
+            return parse(database, sql).withSchemas(database);
         }
     }
 
@@ -128,10 +148,30 @@ public final class SqlEngine {
         return query;
     }
 
-    private void confine(Database database) {
+    private Database open(ParsedQuery query, List<Table> tables) {
         if (sandbox != null) {
-            database.confine(sandbox);
+            return new Database(Instances.forTables(options, sandbox, idsOf(tables)));
         }
+        Database database = Database.open(options);
+        if (!UntrustedSql.allows(query.tree())) {
+            database.spoil();
+        }
+        return database;
+    }
+
+    /** Returns as {@link Database#confine} does. */
+    private Optional<Reach> confine(Database database, List<Table> tables, @Nullable Reach inherited) {
+        if (sandbox == null) {
+            return Optional.empty();
+        }
+        tables.forEach(
+                table -> database.allowDirectory(LocalCopyCache.ofThisProcess().directoryOf(table.id())));
+        Reach needed = database.needs(sandbox, idsOf(tables));
+        return database.confine(inherited == null ? needed : needed.and(inherited));
+    }
+
+    private static Set<Long> idsOf(List<Table> tables) {
+        return tables.stream().map(Table::id).collect(Collectors.toSet());
     }
 
     /** The same query on the same cut, in a form that keeps no rows and reports its error. */

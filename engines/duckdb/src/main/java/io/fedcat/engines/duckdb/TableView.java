@@ -12,29 +12,43 @@ import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do. */
+/** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do.
+ *
+ * @param counted how many further rows it has, which are not read at all, since the query needs no column */
 record TableView(
         Stores stores,
         TableScan scan,
         List<ListedFiles> listed,
         CachedFiles cached,
         List<Split> lanes,
+        long counted,
         ReadAhead readers) {
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
             Stores stores, Need need, Cover cover, boolean readsRows, SqlOptions options, Database database) {
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
-        List<Split> lanes = scan.laneSplitsThroughCache(stores, cover);
+        CachedFiles.forgetReplaced(scan.table(), cover);
+        List<Split> lanes = new ArrayList<>();
+        long counted = 0;
+        for (Split split : scan.laneSplitsThroughCache(stores, cover)) {
+            OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(split) : OptionalLong.empty();
+            if (rows.isPresent()) {
+                counted += rows.getAsLong();
+            } else {
+                lanes.add(split);
+            }
+        }
         ReadAhead readers = new ReadAhead(stores, scan);
         if (readsRows && !need.mayStopEarly()) {
             readers.start(lanes, database);
         }
-        CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database);
+        CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
         return new TableView(
                 stores,
                 scan,
@@ -46,6 +60,7 @@ record TableView(
                 lanes.stream()
                         .filter(split -> !cached.files().containsKey(split))
                         .toList(),
+                counted,
                 readers);
     }
 
@@ -68,13 +83,17 @@ record TableView(
             parquet.ofWhole(whole).ifPresent(parts::add);
         }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
-            String function = "splits_of_table_" + table.id();
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
-            database.register(
-                    function, new SplitFunction(readers, table, this::unlisted, laneRows, database::noteScanFailure));
-            parts.add(select(table, BatchVectors::expression) + " FROM " + function + "()");
+            String call = database.register(
+                    new SplitFunction(readers, table, this::unlisted, laneRows, database::noteScanFailure));
+            parts.add(select(table, BatchVectors::expression) + " FROM " + call);
         }
-        database.execute("CREATE VIEW %s AS %s"
+        if (counted > 0) {
+            parts.add(select(table, column -> "error('the plan of this query was misread')") + " FROM repeat(true, "
+                    + counted + ")");
+        }
+        // To bind it, DuckDB would look for each file, and before it is known whether it may.
+        database.execute("CREATE VIEW %s WITH (DEFER_BINDING) AS %s"
                 .formatted(schemas.nameOf(table.name()), parts.isEmpty() ? noRows(table) : union(parts)));
     }
 
@@ -86,6 +105,7 @@ record TableView(
     /** Checks what DuckDB has read. A page's own checksum does not cover its header, and an attached file's is not verified by DuckDB. */
     void checkAgain(BooleanSupplier cancelled) {
         Stream.concat(listed.stream().flatMap(some -> some.files().stream()), cached.files().values().stream())
+                .filter(file -> file.copy() == null)
                 .toList()
                 .parallelStream()
                 .filter(file -> !cancelled.getAsBoolean())

@@ -45,6 +45,16 @@ final class UntrustedSql {
         check(tree, Set.of());
     }
 
+    /** Whether the query could run in the sandbox, and so changes nothing in its DuckDB. */
+    static boolean allows(JsonNode tree) {
+        try {
+            check(tree);
+            return true;
+        } catch (QueryException refused) {
+            return false;
+        }
+    }
+
     /** @param outer the common table expressions that are in scope, in lower case */
     private static void check(JsonNode node, Set<String> outer) {
         String type = node.path("type").asText();

@@ -12,16 +12,16 @@ class LocalCopyCacheTest {
     @Test
     void onlyUnusedCopiesMakeRoomAndTheLeastRecentlyUsedGoesFirst(@TempDir Path dir) {
         LocalCopyCache cache = new LocalCopyCache(dir, 25);
-        LocalCopyCache.Copy first = cache.acquire(file("a"), "").orElseThrow();
-        LocalCopyCache.Copy second = cache.acquire(file("b"), "").orElseThrow();
-        assertThat(cache.acquire(file("c"), "")).isEmpty();
+        LocalCopyCache.Copy first = cache.acquire(1, file("a"), "").orElseThrow();
+        LocalCopyCache.Copy second = cache.acquire(1, file("b"), "").orElseThrow();
+        assertThat(cache.acquire(1, file("c"), "")).isEmpty();
 
-        assertThat(cache.acquire(file("a"), "")).containsSame(first);
+        assertThat(cache.acquire(1, file("a"), "")).containsSame(first);
         first.release();
         first.release();
         second.release();
 
-        assertThat(cache.acquire(file("c"), "")).isPresent();
+        assertThat(cache.acquire(1, file("c"), "")).isPresent();
         assertThat(first.path()).exists();
         assertThat(second.path()).doesNotExist();
     }

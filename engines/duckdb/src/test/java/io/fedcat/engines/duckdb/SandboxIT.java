@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -183,7 +184,7 @@ class SandboxIT {
         Path allowed = Files.writeString(dir.resolve("allowed.csv"), "a\nb\n");
         try (Database database = Database.open(SqlOptions.forThreads(1))) {
             database.allowFiles(allowed.toString());
-            database.confine(SANDBOX);
+            database.confine(database.needs(SANDBOX, Set.of()));
 
             assertThat(database.text("SELECT content FROM read_text('%s')".formatted(allowed)))
                     .isEqualTo("a\nb\n");

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -141,6 +142,15 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
         }
         return split instanceof Split.OfFile file ? Optional.of(file) : Optional.empty();
+    }
+
+    /** How many rows {@link #batches} would give, if that is known exactly without opening anything. */
+    public OptionalLong exactRows(Split split) {
+        return split instanceof Split.OfCache cached
+                        && cached.whole()
+                        && fileOf(split).isPresent()
+                ? OptionalLong.of(cached.file().rows())
+                : OptionalLong.empty();
     }
 
     /** As {@link #fileOf}, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */

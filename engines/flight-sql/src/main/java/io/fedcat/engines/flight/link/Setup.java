@@ -3,6 +3,7 @@ package io.fedcat.engines.flight.link;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
+import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.duckdb.SqlOptions;
 import java.io.IOException;
 import java.net.URI;
@@ -24,7 +25,8 @@ public record Setup(
         List<String> locations,
         SqlOptions perQuery,
         long maxSpillMib,
-        long queryTimeoutMs) {
+        long queryTimeoutMs,
+        CopySharing.Room copies) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     public static Setup parse(String line) throws IOException {

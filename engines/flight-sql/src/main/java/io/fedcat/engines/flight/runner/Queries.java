@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.runner;
 
 import io.fedcat.engines.duckdb.Description;
+import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.duckdb.SqlEngine;
@@ -30,11 +31,13 @@ final class Queries {
     private static final int MAX_SQL_CHARACTERS = 128 * 1024;
 
     private final SqlEngine engine;
+    private final Prefetcher prefetcher;
     private final BufferAllocator memory;
     private final AllowedLocations locations;
 
-    Queries(SqlEngine engine, BufferAllocator memory, AllowedLocations locations) {
+    Queries(SqlEngine engine, Prefetcher prefetcher, BufferAllocator memory, AllowedLocations locations) {
         this.engine = engine;
+        this.prefetcher = prefetcher;
         this.memory = memory;
         this.locations = locations;
     }
@@ -92,6 +95,9 @@ final class Queries {
                 throw Statuses.of(
                         CallStatus.INVALID_ARGUMENT,
                         "a table's schema has changed this query's columns or parameters since it was prepared. Prepare it again");
+            }
+            if (caller.version() == null) {
+                prefetcher.note(rows, cutsOf(caller));
             }
             Map<String, String> metadata = rows.cut()
                     .map(cut -> Map.of(Statement.VERSION, Long.toString(cut.version())))

@@ -3,6 +3,8 @@ package io.fedcat.engines.flight.runner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.engines.duckdb.CopySharing;
+import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.Sandbox;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
@@ -57,6 +59,7 @@ public final class RunnerMain {
             threads.execute(() -> serve(setup, link, threads, directory));
             // This ends when the server does, however that happens, and whatever the query is doing.
             fromServer.transferTo(Writer.nullWriter());
+            delete(Path.of(setup.copies().directory()));
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(RunnerMain.class).error("A runner has lost its server", e);
         } finally {
@@ -87,11 +90,17 @@ public final class RunnerMain {
     /** A dead server shows on both the socket and standard input. Neither thread may halt while the other deletes. */
     private static synchronized void end(Path directory, int exitCode) {
         try {
+            delete(directory);
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+
+    private static void delete(Path directory) {
+        try {
             Disk.deleteTree(directory);
         } catch (IOException e) {
             LoggerFactory.getLogger(RunnerMain.class).warn("Could not delete {}", directory, e);
-        } finally {
-            Runtime.getRuntime().halt(exitCode);
         }
     }
 
@@ -118,14 +127,14 @@ public final class RunnerMain {
         warmUp(engine);
         BufferAllocator results = ArrowMemory.newAllocator();
         QueryProducer producer = new QueryProducer(
-                new Queries(engine, results, stores.allowedLocations()),
+                new Queries(engine, new Prefetcher(stores), results, stores.allowedLocations()),
                 results,
                 Duration.ofMillis(setup.queryTimeoutMs()));
         return ServerInterceptors.intercept(
                 FlightGrpcUtils.createFlightService(
                         ArrowMemory.forRequests(Request.MAX_BYTES), producer, ServerAuthHandler.NO_OP, threads),
-                new ServerInterceptorAdapter(
-                        List.of(new ServerInterceptorAdapter.KeyFactory<>(Caller.KEY, new SoleCaller(setup)))));
+                new ServerInterceptorAdapter(List.of(new ServerInterceptorAdapter.KeyFactory<>(
+                        Caller.KEY, new SoleCaller(setup, new CopySharing(setup.copies()))))));
     }
 
     private static void warmUp(SqlEngine engine) {

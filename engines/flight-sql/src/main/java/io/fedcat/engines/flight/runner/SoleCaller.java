@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.ClientThreads;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class SoleCaller implements FlightServerMiddleware.Factory<Caller> {
     private final ClientThreads threads = new ClientThreads(1);
     private final Setup setup;
+    private final CopySharing copies;
     private String credential = "";
     private @Nullable FedcatClient catalog;
 
-    SoleCaller(Setup setup) {
+    SoleCaller(Setup setup, CopySharing copies) {
+        this.copies = copies;
         this.setup = setup;
     }
 
@@ -36,6 +39,7 @@ final class SoleCaller implements FlightServerMiddleware.Factory<Caller> {
     private FedcatClient catalogOf(String shown) {
         if (catalog == null) {
             credential = shown;
+            copies.readAs(shown);
             catalog = threads.connect(setup.catalogAs(shown));
         }
         if (!credential.equals(shown)) {

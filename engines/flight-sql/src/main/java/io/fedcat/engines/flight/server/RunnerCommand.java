@@ -3,7 +3,7 @@ package io.fedcat.engines.flight.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.client.Credentials;
-import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.flight.runner.RunnerMain;
@@ -15,10 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** How a runner's JVM is started, and how much memory it may have. */
-record RunnerCommand(Setup setup, QueryLimits limits) {
+record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory copies, QueryLimits limits) {
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;
 
@@ -60,7 +61,7 @@ record RunnerCommand(Setup setup, QueryLimits limits) {
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT);
         WITHHELD_VARIABLES.forEach(builder.environment()::remove);
-        byte[] line = (setup.line() + "\n").getBytes(UTF_8);
+        byte[] line = (setup.apply(copies.room()).line() + "\n").getBytes(UTF_8);
         Process process = builder.start();
         try {
             process.getOutputStream().write(line);
@@ -92,7 +93,6 @@ record RunnerCommand(Setup setup, QueryLimits limits) {
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + directory.resolve("crash.log"),
                 "-Djava.io.tmpdir=" + directory,
-                "-D%s=%s".formatted(SqlEngine.SHARERS_PROPERTY, limits.maxQueries()),
                 "-cp",
                 System.getProperty("java.class.path")));
         return options;

@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.server;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.stores.AllowedLocations;
@@ -28,6 +29,7 @@ public final class SqlServer implements AutoCloseable {
     private static final Duration GRACE = Duration.ofSeconds(20);
 
     private final StrangerLimiter strangers;
+    private final CopiesDirectory copies;
     private final Runners runners;
     private final Callers callers;
     private final Gateway gateway;
@@ -39,7 +41,10 @@ public final class SqlServer implements AutoCloseable {
             throws IOException {
         boolean catalogIsSecured = catalog.nodes().stream().allMatch(node -> "https".equals(node.getScheme()));
         requireNotExposed(listener, catalogIsSecured);
-        runners = new Runners(new RunnerCommand(setupOf(catalog, locations, limits), limits), limits.maxQueries());
+        copies = new CopiesDirectory(limits.maxQueries());
+        runners = new Runners(
+                new RunnerCommand(room -> setupOf(catalog, locations, limits, room), copies, limits),
+                limits.maxQueries());
         strangers = new StrangerLimiter();
         callers = new Callers(catalog, catalogIsSecured);
         gateway = new Gateway(callers, strangers, new Admission(limits, catalogIsSecured), runners, limits.timeout());
@@ -75,11 +80,13 @@ public final class SqlServer implements AutoCloseable {
     private void closeParts() {
         gateway.close();
         runners.close();
+        copies.close();
         callers.close();
         strangers.close();
     }
 
-    private static Setup setupOf(ClientOptions catalog, AllowedLocations locations, QueryLimits limits) {
+    private static Setup setupOf(
+            ClientOptions catalog, AllowedLocations locations, QueryLimits limits, CopySharing.Room copies) {
         Path authority = catalog.credentials().authority();
         return new Setup(
                 catalog.nodes(),
@@ -88,7 +95,8 @@ public final class SqlServer implements AutoCloseable {
                 locations.lines(),
                 limits.perQuery(),
                 limits.maxSpillMib(),
-                limits.timeout().toMillis());
+                limits.timeout().toMillis(),
+                copies);
     }
 
     private Server listen(Listener listener) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Link;
@@ -29,7 +30,15 @@ class RunnerMainIT {
     void aRunnerOutlivesSigtermAndDeletesItsDirectoryWhenItFails(@TempDir Path dir)
             throws IOException, InterruptedException {
         Path own = Files.createDirectory(dir.resolve("runner"));
-        Setup setup = new Setup(List.of(), 1, null, List.of(dir.toString()), SqlOptions.forThreads(1), 1, 1);
+        Setup setup = new Setup(
+                List.of(),
+                1,
+                null,
+                List.of(dir.toString()),
+                SqlOptions.forThreads(1),
+                1,
+                1,
+                CopySharing.Room.in(Files.createDirectory(dir.resolve("copies")), 1));
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             Path socket = dir.resolve("s");
             server.bind(UnixDomainSocketAddress.of(socket));

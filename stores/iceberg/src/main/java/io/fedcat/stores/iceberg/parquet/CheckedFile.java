@@ -35,8 +35,7 @@ public final class CheckedFile implements FileBytes {
     /** Many threads may check at once. */
     private static final int CHECK_BUFFER_BYTES = 256 << 10;
 
-    private static final String DAMAGED =
-            "expected %s to match its checksums; found it damaged. Restore it from a copy";
+    static final String DAMAGED = "expected %s to match its checksums; found it damaged. Restore it from a copy";
 
     private final String path;
     private final long length;

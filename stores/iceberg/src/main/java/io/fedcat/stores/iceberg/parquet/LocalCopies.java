@@ -34,8 +34,12 @@ public final class LocalCopies implements AutoCloseable {
 
     /** Adds the footer and these fields of a file to a copy that outlives any job. */
     public static void copy(InputFile original, List<FileField> fields, Path into) {
-        try (CheckedFile file = CheckedFile.open(original)) {
-            copy(file, AttachedFile.isMended(original) ? file.spansOfOnly(fields) : file.spansOf(fields), into);
+        try {
+            if (original instanceof AttachedFile || !SparseCopy.tryFill(original, fields, into)) {
+                try (CheckedFile file = CheckedFile.open(original)) {
+                    copy(file, AttachedFile.isMended(original) ? file.spansOfOnly(fields) : file.spansOf(fields), into);
+                }
+            }
         } catch (IOException e) {
             throw new StoreException("could not copy %s to %s".formatted(original.location(), into), e);
         }

@@ -1,0 +1,109 @@
+package io.fedcat.engines.duckdb;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+
+/**
+ * The DuckDBs that no query is using. Starting one and shutting it down take longer than a selective query, so they are used again,
+ * and otherwise that is done on a background thread.
+ */
+final class Instances {
+    /** If more than this many tasks wait, callers do their own. */
+    private static final int MAX_WAITING = 4;
+
+    private static final int MAX_IDLE = 6;
+
+    private static final ThreadPoolExecutor BACKGROUND = background();
+    private static final AtomicBoolean HAS_USED_ONE_UP = new AtomicBoolean();
+
+    /** The most recently used comes first. Guarded by its own lock. */
+    private static final Deque<Instance> IDLE = new ArrayDeque<>();
+
+    private Instances() {}
+
+    /** For work that opens no file. */
+    static Instance any(SqlOptions options) {
+        return takeIdle(options, any -> true).orElseGet(() -> new Instance(options));
+    }
+
+    static Instance unconfined(SqlOptions options) {
+        return takeIdle(options, idle -> idle.reach() == null).orElseGet(() -> new Instance(options));
+    }
+
+    /** One that is confined to these tables already, or else one that is not confined yet. */
+    static Instance forTables(SqlOptions options, Sandbox sandbox, Set<Long> tables) {
+        return takeIdle(options, idle -> {
+                    Reach reach = idle.reach();
+                    return reach != null && reach.isFor(sandbox, tables);
+                })
+                .orElseGet(() -> unconfined(options));
+    }
+
+    static void giveBack(Instance instance) {
+        Instance surplus;
+        synchronized (IDLE) {
+            IDLE.addFirst(instance);
+            surplus = IDLE.size() > MAX_IDLE ? IDLE.pollLast() : null;
+        }
+        if (surplus != null) {
+            shutDown(surplus);
+        }
+    }
+
+    static void shutDown(Instance instance) {
+        if (!tryInBackground(instance::close)) {
+            instance.close();
+        }
+    }
+
+    /** Call it after a query that has confined or spoilt its DuckDB. A process that runs only one query gets no spare. */
+    static void keepASpare(SqlOptions options) {
+        if (HAS_USED_ONE_UP.getAndSet(true)) {
+            tryInBackground(() -> giveBack(unconfined(options)));
+        }
+    }
+
+    private static Optional<Instance> takeIdle(SqlOptions options, Predicate<Instance> suits) {
+        synchronized (IDLE) {
+            Optional<Instance> found = IDLE.stream()
+                    .filter(idle -> idle.options().equals(options) && suits.test(idle) && idle.canSpill())
+                    .findFirst();
+            found.ifPresent(IDLE::remove);
+            return found;
+        }
+    }
+
+    private static boolean tryInBackground(Runnable task) {
+        try {
+            BACKGROUND.execute(task);
+            return true;
+        } catch (RejectedExecutionException busyOrExiting) {
+            return false;
+        }
+    }
+
+    private static ThreadPoolExecutor background() {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING), Threads.named("duckdb-instances"));
+        // A database removes its temporary directory as it shuts down, and must not be starting while its library is
+        // unloaded.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            executor.shutdown();
+            try {
+                executor.awaitTermination(10, TimeUnit.SECONDS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+            SpillDirectory.delete();
+        }));
+        return executor;
+    }
+}
