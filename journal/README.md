@@ -4,7 +4,7 @@
 
 Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. The letter of an id is its kind: **A** lost data,
 **B** a wrong answer, **C** a security hole, **D** a stop of the catalog, **E** a stop of workers, queries or clients. **N** marks later finds of
-any kind. All were fixed, except for the README's [known issues](../README.md#known-issues).
+any kind. All were fixed, except for the README's [known issues](../docs/known-issues.md).
 
 | Id | What went wrong |
 |---|---|

@@ -43,7 +43,7 @@ The second workload is the Fleet's tables and writers with half its readers, on 
   leader was killed. We know of no way in which holding could shorten that, and single faults vary as much in the other rows, but we have not ruled it out.
 - **`OldPages` is removed** (`c62c8f0`). Its gain had been measured on a busy host, where first touches of memory were dear. On such a machine, use `-XX:+AlwaysPreTouch`.
 - **Reads without a leader stay.** The p99 doubles without them. The review had guessed that quick elections made them needless, and so had we.
-- **Thread pinning stays.** It raised [the capacity of two cores](../docs/performance.md#capacity-and-commits) by 39, 40 and 0% in three rounds. At Tidewater's rate the nodes are too idle to pin.
+- **Thread pinning stays.** It raised [the capacity of two cores](runs/speed-at-7ca8048.md#capacity-and-commits) by 39, 40 and 0% in three rounds. At Tidewater's rate the nodes are too idle to pin.
 - **Class preloading stays.** It hardly moves the p99, but it shortens the longest gap in commits by 40%, and about halves the p99.9.
 
 ## Why removing the hold is safe

@@ -1,7 +1,7 @@
 # The first round of tuning
 
 All figures here are measured. Most are single runs on shared machines, good only for choosing the next step;
-[docs/performance.md](../docs/performance.md) has the alternating runs of the result.
+[docs/performance.md](runs/speed-at-7ca8048.md) has the alternating runs of the result.
 
 ## HTTP/1.1 against a stream of frames
 

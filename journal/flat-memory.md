@@ -25,4 +25,4 @@ Entries for replicas now go after two minutes. For the garbage:
 | G1's periodic collection | It runs only when there has been no other collection, so never under load |
 | **Ask for a concurrent collection when the old generation has grown by 16 MiB**, at most every 100 s and only below 256 MiB | Kept, as `OldGarbage` |
 
-[docs/performance.md](../docs/performance.md#memory) has the result.
+[docs/performance.md](runs/speed-at-7ca8048.md#memory) has the result.

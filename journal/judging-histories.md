@@ -10,7 +10,7 @@ run, with unknown outcomes among them.
 ## Choices
 
 The alternatives below were reasoned about, not built. The figures of the runs are in
-[docs/reliability.md](../docs/reliability.md).
+[docs/reliability.md](runs/torture-and-promise-checks.md).
 
 **No search for a linearization.** A general checker, such as Porcupine or Knossos, searches orders, at a cost that can
 grow exponentially with the calls that overlap. Here a partition leaves hundreds of calls open at once. But the catalog

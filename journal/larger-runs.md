@@ -1,7 +1,7 @@
 # The larger runs
 
 **Every figure here is of commit `7756620`.** The largest took nearly 500 cores. They were not repeated at that size after the feed, the collector's
-settings and the cut's format had changed. [docs/scaling.md](../docs/scaling.md) has the smaller runs of the current code.
+settings and the cut's format had changed. [docs/scaling.md](runs/the-fleet-on-many-machines.md) has the smaller runs of the current code.
 
 One catalog served a million cuts and 46,000 commits a second, over 100,000 tables, on 32 nodes. No answer was wrong in any run.
 The waits missed our target of 10 ms at p99: the Fleet had 49 ms†, and its peak 236 ms†. † marks a void run, whose generators were over
@@ -98,7 +98,7 @@ within a minute **each voter sent over 100 Mbit/s instead of 10**. That has been
 
 ## The commands
 
-They were [those of the smaller runs](../docs/scaling.md#to-repeat-it), with more machines, and with columns added under unique fields.
+They were [those of the smaller runs](runs/the-fleet-on-many-machines.md#to-repeat-it), with more machines, and with columns added under unique fields.
 
 - **The peak** is `fleet-peak.json` as written, with heaps of 12 GiB, also for the generators.
 - **The curve** sets `readers` to 3,000 clients and 2,500 cuts/s for each node, and adds `--mode capacity --most-p99-ms 100 --warmup 45`.

@@ -32,4 +32,4 @@ record anywhere else stops the node.
 ## What checks it
 
 `SegmentLogTest` holds it to a map across restarts, and tears its tail at every byte. Only runs with real power loss show
-that it syncs; [docs/reliability.md](../docs/reliability.md) has them.
+that it syncs; [docs/reliability.md](runs/torture-and-promise-checks.md) has them.

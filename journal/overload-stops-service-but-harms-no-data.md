@@ -1,6 +1,6 @@
 # Overload stops service, but harms no data
 
-Five weaknesses that [the status](../docs/status.md#where-service-stops) admits. An independent review asked whether any of them can lose data, give a wrong answer or let somebody in.
+Five weaknesses that [the status](runs/targets-at-3e28f9b0.md#where-service-stops) admits. An independent review asked whether any of them can lose data, give a wrong answer or let somebody in.
 None can, by the arguments below, and none has been fixed. We read the code as it now is, and did not repeat the runs, which need a quiet machine.
 
 Each of them only delays or drops messages, requests or threads. Raft, the gate and the read rounds use time only to decide when to try something, and never as evidence: there is no lease.

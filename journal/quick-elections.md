@@ -1,7 +1,7 @@
 # Quick elections
 
 All figures are measured. Those on a shared machine are single runs, and say so.
-[docs/performance.md](../docs/performance.md) has the alternating runs of the result.
+[docs/performance.md](runs/speed-at-7ca8048.md) has the alternating runs of the result.
 
 ## The problem
 

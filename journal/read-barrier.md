@@ -48,7 +48,7 @@ was late there, so only the gaps mean anything.
 | Leader's rule only | 450 ms | 633 ms | 600 ms |
 | Both rules | 56 ms | 21 ms | 29 ms |
 
-[docs/performance.md](../docs/performance.md) has the figures of the final code.
+[docs/performance.md](runs/speed-at-7ca8048.md) has the figures of the final code.
 
 It does not help if the leader dies with an entry under way. Then cuts wait for the election, as before. At Tidewater's 40
 commits a second we estimated that at one failure in twenty, and then saw it in one of nine. At thousands of commits a

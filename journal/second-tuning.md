@@ -1,7 +1,7 @@
 # The second round of tuning
 
 All figures are measured. Tables come from a quiet 32-core virtual machine, with the variants taking turns, and give every
-run. Others are from a shared one, and say so. [docs/performance.md](../docs/performance.md) has the result.
+run. Others are from a shared one, and say so. [docs/performance.md](runs/speed-at-7ca8048.md) has the result.
 
 ## Where a node's time went
 

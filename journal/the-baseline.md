@@ -7,7 +7,7 @@ Tuning needs a fixed point to be measured from, and rivals that were given a fai
 ## The choice
 
 The baseline is commit `a4ee56a1ffacdbc7f4445ce7a134ea9f7a5d4757`. It holds the whole main job and the benchmark, and
-nothing in it was tuned. [docs/performance.md](../docs/performance.md) had all 57 runs, at commit `2e6db34`. These are their medians, measured on one
+nothing in it was tuned. [docs/performance.md](runs/speed-at-7ca8048.md) had all 57 runs, at commit `2e6db34`. These are their medians, measured on one
 quiet 32-core machine; † means that two or three of the three runs were void.
 
 | | fedcat | etcd | ZooKeeper | No consensus |

@@ -1,7 +1,7 @@
 # The whole range
 
 This is the last time that we ran every workload of the range, at commit `7756620`. That was before [cheaper pauses](what-a-pause-is-made-of.md) and
-[chained marks](added-columns.md#chained-marks), so all columns were added with unique fields. [docs/workloads.md](../docs/workloads.md) has those that were run again on later code.
+[chained marks](added-columns.md#chained-marks), so all columns were added with unique fields. [docs/workloads.md](runs/the-range-at-7ca8048.md) has those that were run again on later code.
 
 One run each, on machines of 32 cores with three nodes of 4, with a warm-up of 10 s and a window of 15 s. No answer was wrong, and no cut failed.
 † marks a void run. During the runs marked ‡ the machine's host was busy. `git show 7ca8048:docs/performance/runs.txt` has the digests.

@@ -120,7 +120,7 @@ it for the median. The limit of 12 replicas is a guess; we tried the leader with
 
 **Sparing the leader its readers did nothing.** With no readers on the leader (`048999b`, undone in `8864251`) the p50 was 28.4 and 29.8 ms, and with them 28.7.
 
-[docs/scaling.md](../docs/scaling.md#with-thin-replicas) has the runs of 15 minutes.
+[docs/scaling.md](runs/the-fleet-on-many-machines.md#with-thin-replicas) has the runs of 15 minutes.
 
 Torture found no violation in four runs with replicas, of 2.4 million operations and 173 faults, and reported the planted bug under 3.3 and 5.1. With the check for L's own quorum
 taken out, `ReplicaRoundsTest` fails, but the random walks do not.

@@ -29,7 +29,7 @@ A replay is far from linear, because the JVM is cold: the first ten thousand com
 2. **A record of the classes** (AppCDS). `bin/fedcat` has the JVM record them in a `Rehearsal` of two voters, once for each build, JDK and collector.
 3. **No clients during the replay** (`ReplayWait`), for two seconds at most, or half a second without a leader.
 
-The figures of the result are in [performance.md](../../docs/performance.md#while-nodes-fail).
+The figures of the result are in [performance.md](../runs/speed-at-7ca8048.md#while-nodes-fail).
 
 ## What they cost
 

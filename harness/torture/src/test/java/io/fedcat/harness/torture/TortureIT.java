@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** One short run. docs/reliability.md lists the long ones. */
+/** One short run. The README has the longer scenarios. */
 class TortureIT {
     @Test
     void aShortRunBreaksNoPromiseAndItsHistoryCanBeCheckedAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Generated queries of generated rows give the model's answers in every engine, before and after everything that can happen to
- * a table, in hostile settings. {@code docs/reliability.md} says how to run it with other seeds, and for longer.
+ * a table, in hostile settings. {@code README.md} says how to run it with other seeds, and for longer.
  */
 class DifferentialLongIT {
     private static final Scenario.Options OPTIONS = new Scenario.Options(

@@ -1,7 +1,7 @@
-# Across the range of workloads
+# The range of workloads at 7ca8048
 
-The files in [workloads/range](../workloads/range) go to the corners of [the format](../workloads/FORMAT.md), to find where
-the wait for a cut stops following what changed. [journal/packed-tables.md](../journal/packed-tables.md) says what we did
+The files in [workloads/range](../../workloads/range) go to the corners of [the format](../../workloads/FORMAT.md), to find where
+the wait for a cut stops following what changed. [journal/packed-tables.md](../packed-tables.md) says what we did
 about it. To repeat a row:
 
 ```
@@ -12,7 +12,7 @@ SHORT=1 harness/range reports wide
 
 One run each, at commit `7ca8048`, on a machine of 32 cores with three nodes of 4. The warm-up was 10 s (30 for `added-columns` and `lanes-and-marks`) and the window
 15 s, so one bad second sets the p99. **No answer was wrong, and no cut failed.** † marks a void run, whose generator was over 1 ms
-late at p99. [runs.txt](performance/runs.txt) has the digests, and [performance.md](performance.md) the workloads with faults or an overload.
+late at p99. [runs.txt](data/runs.txt) has the digests, and [performance.md](speed-at-7ca8048.md) the workloads with faults or an overload.
 
 | Workload | What | Cuts/s | p50, ms | p99, ms | p99 of the median second | Late, ms | Nodes, cores | Largest node, MiB |
 |---|---|---|---|---|---|---|---|---|
@@ -39,21 +39,21 @@ late at p99. [runs.txt](performance/runs.txt) has the digests, and [performance.
 `lanes-and-marks` ran while tests used the machine, with `FEDCAT_GENERATOR_JAVA_OPTS='-Xms8g -Xmx8g'`. The others had it to themselves.
 
 The last six ran later, with the two fixes up to `6cba3f4`. A second run of `bursts` had a p99 of 10.4 ms. In `wipes`, cuts wait while there is no majority.
-The Fleet on one machine was not run on this code. [The journal](../journal/the-whole-range.md) has it at an earlier commit.
+The Fleet on one machine was not run on this code. [The journal](../the-whole-range.md) has it at an earlier commit.
 
 ## Cliffs that remain
 
-- **Frequent new columns on thousands of busy lanes swell cold cuts.** Their [marks](stores.md#added-columns) take about a byte for each lane that moved.
+- **Frequent new columns on thousands of busy lanes swell cold cuts.** Their [marks](../../docs/stores.md#added-columns) take about a byte for each lane that moved.
   In `lanes-and-marks`, 100 clients drew 306 MB/s with 1,000 cuts a second. With unique fields, twenty times as many cuts drew 513.
-  So such a table needs unique fields, and we did not try its full rate by name. [The journal](../journal/added-columns.md#chained-marks) has the sizes.
-- **Abusive tables still slow quiet ones,** since they [share a collector](../journal/what-a-pause-is-made-of.md#what-is-left). The quiet tables' own cut p99 was
+  So such a table needs unique fields, and we did not try its full rate by name. [The journal](../added-columns.md#chained-marks) has the sizes.
+- **Abusive tables still slow quiet ones,** since they [share a collector](../what-a-pause-is-made-of.md#what-is-left). The quiet tables' own cut p99 was
   5.3 ms, against 1.4 alone, and their publish lag p99 13 ms, against 8.5.
 - **A machine that is slow to supply fresh memory stalls a node for 20 ms and more.** `corrections` had a p99 of 21 ms, and of
-  1.4 with `--node-jvm-option=-XX:+AlwaysPreTouch`, which makes the whole first heap resident. We take `bursts` to be [the same](../journal/what-a-pause-is-made-of.md#it-was-not-all).
+  1.4 with `--node-jvm-option=-XX:+AlwaysPreTouch`, which makes the whole first heap resident. We take `bursts` to be [the same](../what-a-pause-is-made-of.md#it-was-not-all).
 - **Large catalogs take much memory.** A node of `many-tables` had 4,008 MiB, against 3,390 at the earlier commit.
-- **The leader [spreads a burst](../journal/bursts-of-commits.md) of hand-offs over seconds.** The p99 of commits was 2.0 s in `troubled-movers`, 3.3 s in
+- **The leader [spreads a burst](../bursts-of-commits.md) of hand-offs over seconds.** The p99 of commits was 2.0 s in `troubled-movers`, 3.3 s in
   `aligned-tables`, and 5.1 s in `quiet-beside-abusers`.
-- **The Fleet wants read replicas,** and generators on [machines of their own](scaling.md). At the earlier commit it filled one machine of 32 cores.
+- **The Fleet wants read replicas,** and generators on [machines of their own](the-fleet-on-many-machines.md). At the earlier commit it filled one machine of 32 cores.
 - **A cold cut of 10,000 columns holds up its client's thread.** So the generator was up to 0.46 ms late on those tables.
 - **A slow moment multiplies connections.** A client that waits 100 ms connects to a second node, and stays connected. Nodes
   that are near their limit on open files then reach it, and turn new clients away.
