@@ -9,7 +9,6 @@ import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.TakePin;
-import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,10 +35,9 @@ final class Caller implements AutoCloseable {
     }
 
     /** Takes a fresh cut of the table, or a cut at the version that its name gives. Either is pinned. */
-    CompletableFuture<Table> cut(TableReference table) {
+    CompletableFuture<PinnedCut> cut(TableReference table) {
         Long version = table.version();
-        return (version == null ? catalog.cut(table.name()) : cutAt(version, List.of(table.name())))
-                .thenApply(PinnedCut::table);
+        return version == null ? catalog.cut(table.name()) : cutAt(version, List.of(table.name()));
     }
 
     /** The tables that this caller may read, in one namespace or in all. */

@@ -134,9 +134,9 @@ final class Routes implements Handler<HttpServerRequest> {
             boolean mayBePolars,
             RequestMemory.Account account) {
         return caller.cut(reference)
-                .thenCompose(table -> {
-                    account.raiseTo(Footprint.ofRequest(table));
-                    return snapshots.load(table, reference.version() != null, mayBePolars);
+                .thenCompose(cut -> {
+                    account.raiseTo(Footprint.ofRequest(cut.table()));
+                    return snapshots.load(cut.table(), cut.pinRemaining(), reference.version() != null, mayBePolars);
                 })
                 .thenApply(bodies -> new Reply(
                         200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));

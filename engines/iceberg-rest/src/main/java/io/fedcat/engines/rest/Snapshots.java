@@ -62,7 +62,7 @@ final class Snapshots implements AutoCloseable {
      * @param exactly whether the reply must show this very version of the table, and not a later one
      * @param mayBePolars whether the caller is PyIceberg, through which Polars loads tables
      */
-    CompletableFuture<Replies> load(Table table, boolean exactly, boolean mayBePolars) {
+    CompletableFuture<Replies> load(Table table, Duration pinnedFor, boolean exactly, boolean mayBePolars) {
         stores.allowedLocations().admit(table);
         Key key = new Key(
                 table.catalogId(),
@@ -77,7 +77,7 @@ final class Snapshots implements AutoCloseable {
                         key,
                         (unused, kept) -> new Kept(kept == null ? newQueue(key.forPolars()) : kept.queue(), heapBytes))
                 .queue()
-                .request(table);
+                .request(table, pinnedFor);
     }
 
     @Override
@@ -88,11 +88,11 @@ final class Snapshots implements AutoCloseable {
     private ExportQueue<Replies> newQueue(boolean forPolars) {
         SnapshotExporter exporter = new SnapshotExporter(stores, forPolars);
         return new ExportQueue<>(
-                table -> {
-                    TableMetadata metadata = exporter.export(table);
-                    return new Replies(json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata)));
-                },
-                threads);
+                (table, maxLag) -> exporter.export(table, maxLag)
+                        .thenApply(metadata -> new Replies(
+                                json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata)))),
+                threads,
+                System::nanoTime);
     }
 
     private static byte[] json(TableMetadata metadata) {

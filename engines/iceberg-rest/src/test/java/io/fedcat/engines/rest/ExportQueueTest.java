@@ -1,28 +1,37 @@
 package io.fedcat.engines.rest;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ExportQueueTest {
+    private static final Duration PINNED = Duration.ofSeconds(20);
+
+    private final AtomicLong now = new AtomicLong();
+
     /** The exports that have been started. Each runs when the test says so. */
     private final Queue<Runnable> started = new ArrayDeque<>();
 
     @Test
     void requestsThatArriveDuringAnExportShareTheNextAndNeverGetAnOlderVersion() {
-        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add);
-        CompletableFuture<Long> first = queue.request(at(5));
-        CompletableFuture<Long> older = queue.request(at(4));
-        CompletableFuture<Long> newest = queue.request(at(7));
-        CompletableFuture<Long> newer = queue.request(at(6));
+        ExportQueue<Long> queue =
+                new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
+        CompletableFuture<Long> first = queue.request(at(5), PINNED);
+        CompletableFuture<Long> older = queue.request(at(4), PINNED);
+        CompletableFuture<Long> newest = queue.request(at(7), PINNED);
+        CompletableFuture<Long> newer = queue.request(at(6), PINNED);
 
         started.remove().run();
         assertThat(first).isCompletedWithValue(5L);
@@ -37,11 +46,12 @@ class ExportQueueTest {
 
     @Test
     void noRequestGetsAnExportThatBeganBeforeIt() {
-        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add);
-        queue.request(at(5));
+        ExportQueue<Long> queue =
+                new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
+        queue.request(at(5), PINNED);
         started.remove().run();
 
-        assertThat(queue.request(at(5))).isNotDone();
+        assertThat(queue.request(at(5), PINNED)).isNotDone();
         assertThat(started).hasSize(1);
     }
 
@@ -49,16 +59,61 @@ class ExportQueueTest {
     void aFailedExportIsTriedAgain() {
         AtomicBoolean down = new AtomicBoolean(true);
         ExportQueue<Long> queue = new ExportQueue<>(
-                table -> {
+                (table, lag) -> {
                     if (down.getAndSet(false)) {
                         throw new IllegalStateException("the store is down");
                     }
-                    return table.changedAt();
+                    return completedFuture(table.changedAt());
                 },
-                Runnable::run);
+                Runnable::run,
+                now::get);
 
-        assertThat(queue.request(at(5))).isCompletedExceptionally();
-        assertThat(queue.request(at(5))).isCompletedWithValue(5L);
+        assertThat(queue.request(at(5), PINNED)).isCompletedExceptionally();
+        assertThat(queue.request(at(5), PINNED)).isCompletedWithValue(5L);
+    }
+
+    @Test
+    void aBusyTableSharesAnExportOnlyWithCutsThatAreNoNewer() {
+        List<Duration> lags = new ArrayList<>();
+        ExportQueue<Long> queue = new ExportQueue<>(
+                (table, lag) -> {
+                    lags.add(lag);
+                    return completedFuture(table.changedAt());
+                },
+                Runnable::run,
+                now::get);
+        for (int i = 0; i < 1000; i++) {
+            assertThat(queue.request(at(5), PINNED)).isCompletedWithValue(5L);
+        }
+        assertThat(lags).hasSize(ExportQueue.BUSY_AFTER).containsOnly(Duration.ZERO);
+
+        assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
+        assertThat(lags).last().isEqualTo(Duration.ofSeconds(5));
+
+        now.addAndGet(Duration.ofMinutes(1).toNanos());
+        assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
+        assertThat(lags).as("after a pause").last().isEqualTo(Duration.ZERO);
+    }
+
+    @Test
+    void aFewExportsOverlapWhileTheirFilesAreOnTheirWay() {
+        List<CompletableFuture<Long>> uploads = new ArrayList<>();
+        ExportQueue<Long> queue = new ExportQueue<>(
+                (table, lag) -> {
+                    uploads.add(new CompletableFuture<>());
+                    return uploads.get(uploads.size() - 1);
+                },
+                Runnable::run,
+                now::get);
+        List<CompletableFuture<Long>> replies = new ArrayList<>();
+        for (long version = 1; version <= 20; version++) {
+            replies.add(queue.request(at(version), PINNED));
+        }
+        assertThat(uploads).hasSize(ExportQueue.MAX_UNFINISHED);
+
+        uploads.get(1).complete(2L);
+        assertThat(replies).filteredOn(CompletableFuture::isDone).containsExactly(replies.get(1));
+        assertThat(uploads).hasSize(ExportQueue.MAX_UNFINISHED + 1);
     }
 
     private static Table at(long version) {

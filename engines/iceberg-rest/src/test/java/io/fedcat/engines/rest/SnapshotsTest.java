@@ -16,6 +16,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class SnapshotsTest {
             for (long version = 6; version < 46; version++) {
                 Table table = first.with(version, schema, first.sources());
                 versions.add(new WeakReference<>(table));
-                snapshots.load(table, true, false).join();
+                snapshots.load(table, Duration.ofMinutes(10), true, false).join();
             }
             System.gc();
             assertThat(versions).filteredOn(table -> table.get() != null).hasSizeLessThan(20);
@@ -58,6 +59,11 @@ class SnapshotsTest {
     }
 
     private static String load(Snapshots snapshots, Table table) {
-        return new String(snapshots.load(table, false, false).join().usual(), UTF_8);
+        return new String(
+                snapshots
+                        .load(table, Duration.ofMinutes(10), false, false)
+                        .join()
+                        .usual(),
+                UTF_8);
     }
 }

@@ -52,6 +52,8 @@ final class IcebergCache implements CacheDirectory {
     private static final Pattern NAME = Pattern.compile("(?:r(\\d{1,18})-)?v(0\\d{18})-.*");
 
     private final SupportsPrefixOperations io;
+    private final Layout layout;
+    private final long restoredAt;
     private final boolean isLocal;
     private final String files;
     private final String indexes;
@@ -61,6 +63,8 @@ final class IcebergCache implements CacheDirectory {
 
     IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt) {
         this.io = io;
+        this.layout = layout;
+        this.restoredAt = restoredAt;
         this.isLocal = new Location(layout.home()).isLocal();
         this.files = layout.home() + "/cache/files/";
         this.indexes = layout.home() + "/cache/indexes/";
@@ -227,6 +231,11 @@ final class IcebergCache implements CacheDirectory {
     @Override
     public void deleteIndex(String name) {
         delete(indexes + name);
+    }
+
+    /** The same directory, reached through another FileIO. */
+    IcebergCache through(SupportsPrefixOperations other) {
+        return new IcebergCache(other, layout, restoredAt);
     }
 
     /** A new path among the cached files, for a file that the collector is to delete by the same rule as theirs. */

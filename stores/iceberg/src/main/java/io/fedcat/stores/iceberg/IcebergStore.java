@@ -284,7 +284,8 @@ final class IcebergStore implements FileStore {
             Remains.Manifests manifests = remains.manifestsOf(bounds);
             List<DataFile> files = remains.filesOf(manifests);
             long rows = files.stream().mapToLong(DataFile::recordCount).sum();
-            return readBack.snapshot(next(token, columns, null).adding(files, manifests.schemas()), List.of(), rows);
+            return readBack.snapshot(
+                    next(token, columns, null).asSalvage().adding(files, manifests.schemas()), List.of(), rows);
         });
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.stream.Collectors.toConcurrentMap;
 
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import io.fedcat.stores.iceberg.parquet.MisreadValues.Found;
@@ -26,6 +27,12 @@ final class MisreadValueFinder {
 
     private final Map<String, Group> known = new HashMap<>();
     private List<Integer> judgedFields = List.of();
+
+    List<Misread> inEach(FileIO io, List<CachedFile> files, List<FileField> columns) {
+        Map<String, Supplier<List<String>>> groups = new HashMap<>();
+        files.forEach(file -> groups.put(file.path(), () -> List.of(file.path())));
+        return in(io, groups, columns);
+    }
 
     /** @param groups lists of files, such as manifests, each under a name that no other list will ever have */
     List<Misread> in(FileIO io, Map<String, Supplier<List<String>>> groups, List<FileField> columns) {

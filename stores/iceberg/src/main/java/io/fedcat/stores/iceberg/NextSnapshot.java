@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -48,10 +50,13 @@ final class NextSnapshot implements TableOperations {
      */
     private static final String MANIFEST_TARGET_BYTES = Integer.toString(1 << 20);
 
+    private static final Pattern SALVAGE = Pattern.compile("\\.salvage-\\d+");
+
     private final FileIO io;
     private final Layout layout;
     private final long token;
     private final long schemaId;
+    private String salvage;
     private TableMetadata current;
 
     NextSnapshot(
@@ -60,6 +65,8 @@ final class NextSnapshot implements TableOperations {
         this.layout = layout;
         this.token = token;
         this.schemaId = columns.schemaId();
+        this.salvage =
+                base == null ? "" : lastSalvageIn(String.valueOf(base.table().metadataFileLocation()));
         TableMetadata.Builder table = base == null ? TableMetadata.buildFromEmpty(FORMAT_VERSION) : from(base);
         Schema schema = Schemas.of(columns);
         if (base == null || !base.table().location().equals(layout.home())) {
@@ -73,6 +80,20 @@ final class NextSnapshot implements TableOperations {
                 .setProperties(Map.of(TableProperties.MANIFEST_COMPRESSION, MANIFEST_CODEC))
                 .setProperties(Map.of(TableProperties.MANIFEST_TARGET_SIZE_BYTES, MANIFEST_TARGET_BYTES))
                 .build();
+    }
+
+    /**
+     * The part of a metadata file's name that only a salvage changes, and that is empty before the first. Every other fold keeps all
+     * rows, so a front can tell from two cuts whether the earlier snapshot still has the right ones.
+     */
+    static String lastSalvageIn(String metadata) {
+        Matcher part = SALVAGE.matcher(Layout.nameOf(metadata));
+        return part.find() ? part.group() : "";
+    }
+
+    NextSnapshot asSalvage() {
+        salvage = ".salvage-" + token;
+        return this;
     }
 
     /** @param schemas those that the files were written under, which {@link Ranges} will need */
@@ -156,7 +177,7 @@ final class NextSnapshot implements TableOperations {
                         .filter(old -> old.snapshotId() != id)
                         .toList())
                 .build();
-        String path = StoredSnapshot.write(io, alone, suffix -> layout.newMetadataFile(token, suffix));
+        String path = StoredSnapshot.write(io, alone, suffix -> layout.newMetadataFile(token, salvage + suffix));
         return new Snapshot(id, layout.relative(path), schemaId);
     }
 

@@ -1,0 +1,207 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Adds to a complete cover what was published or corrected between two cuts, at a cost that depends only on that change. It keeps
+ * the rows that were handed off meanwhile, so the result goes with the file stores of the cut that the cover was first made for.
+ */
+public final class CoverExtension {
+    /** More than this is a backlog, which {@link TableCache#complete} renders in bounded memory. */
+    private static final long MAX_WRITTEN_POSITIONS = 1 << 20;
+
+    private static final long POSITIONS_PER_FILE = 1 << 16;
+
+    /** Reading so few rows from their store again is quicker than fetching the file that has them. */
+    private static final long FEW_POSITIONS = 8_192;
+
+    private static final Executor READERS = new SharedThreads("cover-extension", 32);
+
+    private final Stores stores;
+    private final Table earlier;
+    private final Table later;
+    private final CacheDirectory directory;
+
+    /** @param later has the schema and the sources of {@code earlier}, and no lane that ends sooner */
+    public CoverExtension(Stores stores, Table earlier, Table later, CacheDirectory directory) {
+        this.stores = stores;
+        this.earlier = earlier;
+        this.later = later;
+        this.directory = directory;
+    }
+
+    /**
+     * @param cover of whole files, up to the ends of the earlier cut
+     * @throws StoreException if the change is large, a row does not fit the schema, or a store fails
+     */
+    public Cover of(Cover cover) {
+        List<Cover.Piece> kept = new ArrayList<>();
+        List<CompletableFuture<Cover.Piece>> written = new ArrayList<>();
+        for (Source source : later.sources()) {
+            if (source.kind() == SourceKind.FILES) {
+                continue;
+            }
+            List<Cover.Piece> before = cover.pieces().stream()
+                    .filter(piece -> piece.source().equals(source.name()))
+                    .toList();
+            if (source.kind() == SourceKind.LOG) {
+                kept.addAll(before);
+                addRecords(source, kept, written);
+            } else {
+                write(source, appended(source), written);
+                correct(source, before, kept, written);
+            }
+        }
+        written.forEach(piece -> kept.add(await(piece)));
+        return new Cover(kept, List.of());
+    }
+
+    /** The publisher has mostly left them as files already. */
+    private void addRecords(Source log, List<Cover.Piece> kept, List<CompletableFuture<Cover.Piece>> written) {
+        LaneRanges missing = appended(log);
+        if (missing.toList().isEmpty()) {
+            return;
+        }
+        List<Source> onlyThose = later.sources().stream()
+                .map(source -> source.kind() == SourceKind.FILES
+                        ? source
+                        : source.with(source.lanes()
+                                .withStart(
+                                        source.name().equals(log.name())
+                                                ? boundsBefore(log).end()
+                                                : source.lanes().end())))
+                .toList();
+        Table news = later.with(later.changedAt(), later.schema(), onlyThose);
+        for (Cover.Piece piece : stores.cache(later).available(news).pieces()) {
+            if (piece.whole()) {
+                missing.take(piece.ranges());
+                kept.add(piece);
+            }
+        }
+        write(log, missing, written);
+    }
+
+    /** Replaces each file that has a corrected or deleted row. */
+    private void correct(
+            Source rows,
+            List<Cover.Piece> pieces,
+            List<Cover.Piece> kept,
+            List<CompletableFuture<Cover.Piece>> written) {
+        List<LaneRange> changed = changedRows(rows, pieces);
+        LaneRanges corrected = new LaneRanges(changed);
+        long copied = 0;
+        for (Cover.Piece piece : pieces) {
+            List<LaneRange> fresh = changed.isEmpty() ? List.of() : corrected.take(piece.ranges());
+            if (fresh.isEmpty()) {
+                kept.add(piece);
+                continue;
+            }
+            List<LaneRange> ranges = piece.ranges().stream()
+                    .map(range -> asOfNow(rows, range.lane(), range.from(), range.to()))
+                    .toList();
+            copied += LaneRanges.positions(ranges);
+            requireFew(copied);
+            if (LaneRanges.positions(ranges) <= FEW_POSITIONS) {
+                written.add(start(() -> write(rows, List.of(), ranges, ranges)));
+            } else {
+                LaneRanges unchanged = new LaneRanges(ranges);
+                unchanged.take(fresh);
+                CacheDirectory.Selection rest = new CacheDirectory.Selection(piece.file(), unchanged.toList());
+                written.add(start(() -> write(rows, List.of(rest), fresh, ranges)));
+            }
+        }
+    }
+
+    private List<LaneRange> changedRows(Source rows, List<Cover.Piece> pieces) {
+        LaneBounds before = boundsBefore(rows);
+        if (before.revision().equals(rows.lanes().revision())) {
+            return List.of();
+        }
+        long[] first = before.end().toArray();
+        pieces.stream()
+                .flatMap(piece -> piece.ranges().stream())
+                .forEach(range -> first[range.lane()] = Math.min(first[range.lane()], range.from()));
+        List<CompletableFuture<Stream<LaneRange>>> lanes = IntStream.range(0, first.length)
+                .filter(lane -> before.revisionOf(lane) != rows.lanes().revisionOf(lane))
+                .mapToObj(lane -> asOfNow(rows, lane, first[lane], before.end().get(lane)))
+                .filter(covered -> covered.length() > 0)
+                .map(covered -> start(
+                        () -> stores.rows(later, rows).differences(covered, before.revisionOf(covered.lane())).stream()
+                                .distinct()
+                                .map(position -> asOfNow(rows, covered.lane(), position, position + 1))))
+                .toList();
+        return lanes.stream().flatMap(CoverExtension::await).toList();
+    }
+
+    private void write(Source source, LaneRanges missing, List<CompletableFuture<Cover.Piece>> written) {
+        // In doubles, since a tenant may publish so many positions that their sum does not fit a long.
+        requireFew(
+                (long) missing.toList().stream().mapToDouble(LaneRange::length).sum());
+        missing.batches(POSITIONS_PER_FILE)
+                .forEach(batch -> written.add(start(() -> write(source, List.of(), batch, batch))));
+    }
+
+    private Cover.Piece write(
+            Source source, List<CacheDirectory.Selection> copied, List<LaneRange> fresh, List<LaneRange> all) {
+        CachedFile file = directory.writeQuickly(
+                later.changedAt(),
+                Projection.all(later, TableCache.requireHome(later)),
+                copied,
+                fresh,
+                stores.lanes(later, source).prefetch(fresh, Projection.all(later, source)));
+        return new Cover.Piece(source.name(), file, all, true);
+    }
+
+    private LaneRanges appended(Source source) {
+        LaneBounds before = boundsBefore(source);
+        return new LaneRanges(IntStream.range(0, before.count())
+                .mapToObj(lane -> asOfNow(
+                        source,
+                        lane,
+                        before.end().get(lane),
+                        source.lanes().end().get(lane)))
+                .toList());
+    }
+
+    private LaneBounds boundsBefore(Source source) {
+        return earlier.source(source.name()).lanes();
+    }
+
+    private static LaneRange asOfNow(Source source, int lane, long from, long to) {
+        return new LaneRange(lane, from, to, source.lanes().revisionOf(lane));
+    }
+
+    private static void requireFew(long positions) {
+        if (positions > MAX_WRITTEN_POSITIONS) {
+            throw new StoreException(
+                    "expected at most %s positions to write; found %s".formatted(MAX_WRITTEN_POSITIONS, positions));
+        }
+    }
+
+    private static <T> CompletableFuture<T> start(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, READERS);
+    }
+
+    private static <T> T await(CompletableFuture<T> work) {
+        try {
+            return work.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

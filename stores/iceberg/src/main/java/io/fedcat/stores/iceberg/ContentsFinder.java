@@ -1,0 +1,132 @@
+package io.fedcat.stores.iceberg;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.error.NotExportableException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import io.fedcat.stores.iceberg.parquet.Copy;
+import io.fedcat.stores.iceberg.parquet.Copy.Stored;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.row.Projection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+
+/** Looks up the files of a cut in all its stores, checks some of them, and writes those that are missing. It serves one table. */
+final class ContentsFinder {
+    private final Stores stores;
+    private final boolean forPolars;
+    private final MisreadValueFinder cachedValues = new MisreadValueFinder();
+    private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
+    private final Copies fileCopies = new Copies(4, Duration.ZERO);
+
+    /** A manifest is read whole to check it, and every table with attached history has such copies. */
+    private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1));
+
+    ContentsFinder(Stores stores, boolean forPolars) {
+        this.stores = stores;
+        this.forPolars = forPolars;
+    }
+
+    /**
+     * @throws NotExportableException if no Iceberg snapshot can show the table's rows correctly
+     * @throws StoreException if a store cannot be read or written
+     */
+    synchronized SnapshotContents find(Table table) {
+        long began = System.nanoTime();
+        Source home = TableCache.homeOf(table)
+                .orElseThrow(() -> new NotExportableException(
+                        "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
+                                .formatted(table.name())));
+        IcebergStore store = open(table, home);
+        Projection columns = Projection.all(table, home);
+        // The fields that keep each row's origin follow the columns, and are no part of the table.
+        Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
+
+        List<ExportedManifest> manifests = new ArrayList<>();
+        List<ServedManifest> served = new ArrayList<>();
+        List<Misread> misread = new ArrayList<>();
+        for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
+            manifests.addAll(stored.manifests());
+            served.addAll(stored.served());
+            misread.addAll(stored.misread());
+        }
+        manifests.addAll(copiesOf(served, store, table.schema().id()));
+        Cover cover = stores.cache(table).completeButForMisfits(table);
+        Cover fitting = new Cover(cover.pieces(), List.of());
+        List<MisfitFile> misfits = writeMisfits(table, cover, home);
+        List<CachedFile> cached = Stream.concat(
+                        fitting.files().stream(), misfits.stream().map(MisfitFile::file))
+                .toList();
+        misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
+        return new SnapshotContents(
+                table, new SnapshotContents.Base(began, store, columns, schema, manifests, misfits), fitting, misread);
+    }
+
+    private List<ExportedManifest> copiesOf(List<ServedManifest> served, IcebergStore store, long schemaId) {
+        if (served.isEmpty()) {
+            return List.of();
+        }
+        Map<String, Long> present = store.icebergCache().listRenumbered(schemaId);
+        List<Copy> wanted = served.stream()
+                .flatMap(manifest -> manifest.copies().values().stream())
+                .toList();
+        Map<UUID, Stored> files = fileCopies.of(wanted, present, store, schemaId);
+        List<ManifestCopy> manifests =
+                served.stream().map(manifest -> manifest.listing(files)).toList();
+        Map<UUID, Stored> stored = manifestCopies.of(manifests, present, store, schemaId);
+        return IntStream.range(0, served.size())
+                .mapToObj(i -> served.get(i)
+                        .at(Objects.requireNonNull(stored.get(manifests.get(i).digest()))))
+                .toList();
+    }
+
+    private List<MisfitFile> writeMisfits(Table table, Cover cover, Source home) {
+        return cover.gaps().stream()
+                .collect(groupingBy(Cover.Gap::source, mapping(Cover.Gap::range, toList())))
+                .entrySet()
+                .stream()
+                .map(gaps -> MisfitFile.write(
+                        stores, table, table.source(gaps.getKey()), gaps.getValue(), home, open(table, home)))
+                .toList();
+    }
+
+    private List<ExportedSource.Export> exportFileStores(Table table, List<FileField> exported) {
+        List<Source> fileStores = table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .toList();
+        sources.keySet()
+                .retainAll(
+                        fileStores.stream().map(source -> open(table, source)).toList());
+        return fileStores.stream()
+                .map(source -> sources.computeIfAbsent(
+                                open(table, source), store -> new ExportedSource(store, forPolars))
+                        .export(source.files(), Projection.all(table, source), exported))
+                .toList();
+    }
+
+    private IcebergStore open(Table table, Source source) {
+        if (stores.files(table, source) instanceof IcebergStore store) {
+            return store;
+        }
+        throw new NotExportableException(
+                "expected '%s' to be an Iceberg store; found another kind".formatted(source.name()));
+    }
+}

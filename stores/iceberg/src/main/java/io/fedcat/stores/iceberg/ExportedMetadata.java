@@ -1,0 +1,176 @@
+package io.fedcat.stores.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.BinaryType;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.JsonUtil;
+
+/** The table metadata of an exported snapshot, with the properties that stop an engine from misreading it. */
+final class ExportedMetadata {
+    /**
+     * A request does not say which engine sent it. But Flink alone takes a table's properties for options of its scan. This one
+     * must be a number, so with a message in its place Flink fails as it plans a query, and shows the message.
+     */
+    private static final String FLINK_OPTION = "split-lookback";
+
+    /**
+     * Trino alone parses this property when it only reads, so a message in its place stops Trino as the other stops Flink. Trino 483
+     * compares floats by their bits in a short IN list, into which it also turns the other side of a join.
+     */
+    private static final String TRINO_OPTION = TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
+
+    /** An engine's own error says only that it could not decompress a page, so this property says why. */
+    private static final String MISFIT_PROPERTY = "fedcat.misfit";
+
+    private ExportedMetadata() {}
+
+    /**
+     * @param list the path of the list of the manifests
+     * @param file the path that the result is to have
+     */
+    static TableMetadata of(SnapshotContents contents, List<ExportedManifest> manifests, String list, String file) {
+        Table table = contents.table();
+        SnapshotContents.Base base = contents.base();
+        return metadata(
+                base.store(),
+                table,
+                base.schema(),
+                snapshot(table, list, manifests),
+                properties(table, contents.misread(), base.misfits()),
+                file);
+    }
+
+    static TableMetadata allowingNegativeZero(TableMetadata exported) {
+        if (!exported.properties().containsKey(TRINO_OPTION)) {
+            return exported;
+        }
+        // Parsed and not built, since a builder would stamp each result with another time.
+        ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(exported), node -> (ObjectNode) node);
+        ((ObjectNode) json.get("properties")).remove(TRINO_OPTION);
+        return TableMetadataParser.fromJson(
+                exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
+    }
+
+    private static Map<String, String> properties(Table table, List<Misread> misread, List<MisfitFile> misfits) {
+        Map<String, String> properties = new HashMap<>(
+                Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"));
+        if (!misfits.isEmpty()) {
+            properties.put(
+                    MISFIT_PROPERTY, String.valueOf(misfits.get(0).misfit().getMessage()));
+        }
+        if (!misread.isEmpty()) {
+            properties.put(
+                    FLINK_OPTION,
+                    ("(fedcat refuses Flink, because %s. For a query that does not depend on such values, add the hint"
+                                    + " OPTIONS('split-lookback'='10'). See docs/iceberg-rest.md)")
+                            .formatted(misread.get(0).describe()));
+        }
+        misread.stream()
+                .map(Misread::field)
+                .filter(field -> field.type().kind() == ColumnType.Kind.FLOAT)
+                .findFirst()
+                .ifPresent(field -> properties.put(
+                        TRINO_OPTION,
+                        ("(fedcat refuses Trino, because the float '%s' has -0.0, which Trino loses in IN lists and joins."
+                                        + " Widen the column to double. Or, if no query puts it in either, set"
+                                        + " iceberg.rest-catalog.http-headers=%s:allow. See docs/iceberg-rest.md)")
+                                .formatted(field.name(), SnapshotExporter.NEGATIVE_ZERO_HEADER)));
+        return properties;
+    }
+
+    /** It is an overwrite with no parent, so that no streaming reader takes it for the rows added since another snapshot. */
+    private static Snapshot snapshot(Table table, String list, List<ExportedManifest> manifests) {
+        Map<String, String> summary = Map.of(
+                "operation",
+                DataOperations.OVERWRITE,
+                SnapshotSummary.TOTAL_RECORDS_PROP,
+                Long.toString(
+                        manifests.stream().mapToLong(ExportedManifest::rows).sum()),
+                SnapshotSummary.TOTAL_DATA_FILES_PROP,
+                Long.toString(
+                        manifests.stream().mapToLong(ExportedManifest::files).sum()),
+                SnapshotSummary.TOTAL_DELETE_FILES_PROP,
+                "0",
+                SnapshotSummary.TOTAL_POS_DELETES_PROP,
+                "0",
+                SnapshotSummary.TOTAL_EQ_DELETES_PROP,
+                "0");
+        byte[] json = Json.write(Map.of(
+                "snapshot-id",
+                table.changedAt(),
+                "timestamp-ms",
+                System.currentTimeMillis(),
+                "sequence-number",
+                ExportedManifest.lastSequenceNumber(manifests),
+                "schema-id",
+                0,
+                "manifest-list",
+                list,
+                "summary",
+                summary));
+        return SnapshotParser.fromJson(new String(json, UTF_8));
+    }
+
+    private static TableMetadata metadata(
+            IcebergStore store,
+            Table table,
+            Schema schema,
+            Snapshot snapshot,
+            Map<String, String> properties,
+            String file) {
+        TableMetadata.Builder metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
+                .assignUUID(new UUID(table.catalogId().bits(), table.id()).toString())
+                // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept
+                // there.
+                .setLocation(store.layout().home() + "/read-only")
+                .setCurrentSchema(schema, schema.highestFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(properties)
+                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH);
+        decimalsAsBytes(schema).ifPresent(metadata::addSchema);
+        return TableMetadata.buildFrom(metadata.build())
+                .discardChanges()
+                .withMetadataLocation(file)
+                .build();
+    }
+
+    /**
+     * Polars 1.44 takes a manifest's negative bound of a decimal for a positive one, and a missing one for 0. It uses no bounds of a
+     * field that has another type in any of the table's schemas. No snapshot has this schema.
+     */
+    private static Optional<Schema> decimalsAsBytes(Schema schema) {
+        List<NestedField> fields = schema.columns().stream()
+                .filter(field -> field.type().typeId() == TypeID.DECIMAL)
+                .map(field -> NestedField.optional(
+                        field.fieldId(),
+                        field.name(),
+                        BinaryType.get(),
+                        "Keeps Polars from misreading this decimal's bounds"))
+                .toList();
+        return fields.isEmpty() ? Optional.empty() : Optional.of(new Schema(fields));
+    }
+}

@@ -1,0 +1,106 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.Cover;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Tells from two cuts alone whether a snapshot may ignore the hand-offs and folds between them, and go on showing those rows where
+ * they were. Any doubt says no.
+ */
+final class RowsKept {
+    private RowsKept() {}
+
+    /** Whether the later cut has the same columns and stores, and has taken back no position. */
+    static boolean onlyBoundsAdvanced(Table earlier, Table later) {
+        return earlier.changedAt() <= later.changedAt()
+                && earlier.schema().id() == later.schema().id()
+                && earlier.edits().equals(later.edits())
+                && earlier.sources().size() == later.sources().size()
+                && IntStream.range(0, later.sources().size())
+                        .allMatch(i -> onlyBoundsAdvanced(
+                                earlier.sources().get(i), later.sources().get(i)));
+    }
+
+    /**
+     * Whether the file stores have gained exactly as many rows as have left the logs and row stores. Then none has gone to a row store,
+     * where the snapshot would show it a second time, and none was given up.
+     *
+     * @param cover of the later cut, and of all that has left since the earlier one
+     */
+    static boolean allWentToFiles(Table earlier, Table later, Cover cover) {
+        long balance = 0;
+        for (Source source : later.sources()) {
+            Source before = earlier.source(source.name());
+            if (source.kind() == SourceKind.FILES) {
+                balance += rowsAdded(before.files(), source.files());
+            } else if (!before.lanes().start().equals(source.lanes().start())) {
+                for (Cover.Piece piece : cover.pieces()) {
+                    long left = piece.source().equals(source.name()) ? positionsLeft(piece, before, source) : 0;
+                    long positions =
+                            piece.ranges().stream().mapToLong(LaneRange::length).sum();
+                    if (left == positions) {
+                        balance -= piece.file().rows();
+                    } else if (left == 0 || piece.file().rows() == positions) {
+                        balance -= left;
+                    } else {
+                        return false;
+                    }
+                }
+            }
+        }
+        return balance == 0;
+    }
+
+    private static boolean onlyBoundsAdvanced(Source earlier, Source later) {
+        if (!earlier.name().equals(later.name()) || !earlier.location().equals(later.location())) {
+            return false;
+        }
+        if (later.kind() == SourceKind.FILES) {
+            return (earlier.showsAttachedTable() || later.showsAttachedTable())
+                    ? earlier.files().equals(later.files())
+                    : lastSalvageOf(earlier.files()).equals(lastSalvageOf(later.files()));
+        }
+        LaneBounds then = earlier.lanes();
+        LaneBounds now = later.lanes();
+        return then.count() == now.count()
+                && Objects.equals(then.identity(), now.identity())
+                && IntStream.range(0, now.count())
+                        .allMatch(lane -> then.start().get(lane) <= now.start().get(lane)
+                                && then.end().get(lane) <= now.end().get(lane));
+    }
+
+    private static String lastSalvageOf(FileBounds files) {
+        return files.snapshot() == null
+                ? ""
+                : NextSnapshot.lastSalvageIn(files.snapshot().metadata());
+    }
+
+    private static long rowsAdded(FileBounds earlier, FileBounds later) {
+        if (earlier.manifests().equals(later.manifests())) {
+            return 0;
+        }
+        Set<Manifest> known = new HashSet<>(earlier.manifests());
+        return later.manifests().stream()
+                .filter(manifest -> !known.contains(manifest))
+                .mapToLong(Manifest::rows)
+                .sum();
+    }
+
+    private static long positionsLeft(Cover.Piece piece, Source earlier, Source later) {
+        return piece.ranges().stream()
+                .map(range -> range.onFrom(earlier.lanes().start().get(range.lane()))
+                        .upTo(later.lanes().start().get(range.lane())))
+                .mapToLong(range -> Math.max(0, range.length()))
+                .sum();
+    }
+}

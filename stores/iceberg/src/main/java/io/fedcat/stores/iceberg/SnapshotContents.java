@@ -1,0 +1,70 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.CoverExtension;
+import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.row.Projection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/**
+ * The files that hold the rows of one cut.
+ *
+ * @param base what was looked up in the stores, for this cut or for one a moment earlier
+ * @param cover the rows that are not in the base's manifests, but for the misfits
+ * @param misread values of all the files that only some engines get wrong
+ */
+record SnapshotContents(Table table, Base base, Cover cover, List<Misread> misread) {
+    /**
+     * @param foundAtNanos when the search for it began
+     * @param store the table's own file store
+     * @param manifests of all file stores
+     */
+    record Base(
+            long foundAtNanos,
+            IcebergStore store,
+            Projection columns,
+            Schema schema,
+            List<ExportedManifest> manifests,
+            List<MisfitFile> misfits) {
+        Duration age() {
+            return Duration.ofNanos(System.nanoTime() - foundAtNanos);
+        }
+    }
+
+    List<CachedFile> cachedFiles() {
+        return Stream.concat(cover.files().stream(), base.misfits().stream().map(MisfitFile::file))
+                .toList();
+    }
+
+    /**
+     * The contents of a later cut, on the same base. The caller must have asked {@link RowsKept}.
+     *
+     * @param io through which to write the files that nobody has written yet
+     */
+    SnapshotContents extendedTo(Table later, Stores stores, SupportsPrefixOperations io) {
+        Cover extended = new CoverExtension(
+                        stores, table, later, base.store().icebergCache().through(io))
+                .of(cover);
+        Set<String> known =
+                cover.pieces().stream().map(piece -> piece.file().path()).collect(Collectors.toSet());
+        List<CachedFile> added = extended.files().stream()
+                .filter(file -> !known.contains(file.path()))
+                .toList();
+        List<Misread> found = new MisreadValueFinder().inEach(io, added, FileField.of(base.columns()));
+        return new SnapshotContents(
+                later,
+                base,
+                extended,
+                Stream.concat(misread.stream(), found.stream()).toList());
+    }
+}

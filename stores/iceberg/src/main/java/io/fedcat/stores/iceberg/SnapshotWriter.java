@@ -1,0 +1,144 @@
+package io.fedcat.stores.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.ListedBounds;
+import io.fedcat.stores.row.Projection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.OutputFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the small files of one table's snapshots: a manifest of the cached files, an empty one of deletes, their list and the
+ * metadata. They lie among the {@linkplain TableCache cache's} files, so the table's collector deletes them by the cache's rule, even
+ * if this process has died: once the horizon has passed every cut that may have been given them.
+ */
+final class SnapshotWriter {
+    private final IcebergStore store;
+    private final Uploads shared;
+    private @Nullable ExportedManifest noDeletes;
+
+    /** @param shared of the files that several snapshots list. A writer serves the snapshots of one base. */
+    SnapshotWriter(IcebergStore store, Uploads shared) {
+        this.store = store;
+        this.shared = shared;
+    }
+
+    /** The result completes once this snapshot's own files, and all the shared ones so far, are durable. */
+    CompletableFuture<TableMetadata> write(SnapshotContents contents) {
+        Uploads own = new Uploads(store.io());
+        Table table = contents.table();
+        SnapshotContents.Base base = contents.base();
+        List<ExportedManifest> manifests = new ArrayList<>(base.manifests());
+        List<CachedFile> cached = contents.cachedFiles();
+        try {
+            if (!cached.isEmpty()) {
+                manifests.add(
+                        writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
+            }
+            if (noDeletes == null) {
+                noDeletes = writeEmptyDeletes(newFile(shared, table, ".deletes.avro"), table);
+            }
+            manifests.add(noDeletes);
+            OutputFile list = newFile(own, table, ".list.avro");
+            ExportedManifest.writeList(list, table.changedAt(), manifests);
+            TableMetadata metadata = ExportedMetadata.of(
+                    contents,
+                    manifests,
+                    list.location(),
+                    newFile(own, table, ".metadata.json").location());
+            Stream.of(metadata, ExportedMetadata.allowingNegativeZero(metadata))
+                    .distinct()
+                    .forEach(each -> own.put(
+                            each.metadataFileLocation(),
+                            TableMetadataParser.toJson(each).getBytes(UTF_8)));
+            return CompletableFuture.allOf(shared.durable(), own.durable()).thenApply(durable -> metadata);
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException(
+                    "could not write a snapshot of %s in %s"
+                            .formatted(table.name(), store.layout().home()),
+                    e);
+        }
+    }
+
+    private OutputFile newFile(Uploads uploads, Table table, String suffix) {
+        return uploads.newOutputFile(store.icebergCache().newFile(table.changedAt(), suffix));
+    }
+
+    private static ExportedManifest writeManifest(
+            OutputFile file, Table table, Projection columns, Schema schema, List<CachedFile> cached)
+            throws IOException {
+        ManifestWriter<DataFile> manifest = ManifestFiles.write(
+                NextSnapshot.FORMAT_VERSION,
+                PartitionSpec.builderFor(schema).build(),
+                file,
+                table.changedAt(),
+                Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
+        try (manifest) {
+            List<FileField> fields = FileField.of(columns);
+            cached.forEach(each -> manifest.add(describe(each, fields)));
+        }
+        long rows = cached.stream().mapToLong(CachedFile::rows).sum();
+        return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows);
+    }
+
+    /**
+     * A scan of a table's changes takes a snapshot to have added only the manifests that carry its id, and would give just the cached
+     * rows. It refuses a snapshot that has a manifest of deletes, while other scans pass over one that is empty.
+     */
+    private static ExportedManifest writeEmptyDeletes(OutputFile file, Table table) throws IOException {
+        ManifestWriter<DeleteFile> manifest = ManifestFiles.writeDeleteManifest(
+                NextSnapshot.FORMAT_VERSION, PartitionSpec.unpartitioned(), file, table.changedAt());
+        manifest.close();
+        return new ExportedManifest(manifest.toManifestFile(), 0, 0);
+    }
+
+    /** The size must be exact. An engine that is told too small a size skips the rest of the file without an error. */
+    private static DataFile describe(CachedFile file, List<FileField> fields) {
+        Map<Integer, Long> values = new HashMap<>();
+        Map<Integer, Long> nulls = new HashMap<>();
+        Map<Integer, ByteBuffer> lower = new HashMap<>();
+        Map<Integer, ByteBuffer> upper = new HashMap<>();
+        file.metrics().forEach((field, metrics) -> {
+            values.put(field, file.rows());
+            nulls.put(field, metrics.nulls());
+            if (metrics.lower() != null) {
+                lower.put(field, metrics.lower());
+            }
+            if (metrics.upper() != null) {
+                upper.put(field, metrics.upper());
+            }
+        });
+        ListedBounds bounds = ListedBounds.of(lower, upper, fields);
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(file.path())
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(file.bytes())
+                .withMetrics(new Metrics(file.rows(), null, values, nulls, null, bounds.lower(), bounds.upper()))
+                .build();
+    }
+}

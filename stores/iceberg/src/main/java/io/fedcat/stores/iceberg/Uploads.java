@@ -1,0 +1,144 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.stores.error.StoreException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/**
+ * A FileIO whose new files go to the store in the background, and are read from memory until then. Nobody knows their names yet, so a
+ * data file, its manifest, their list and the metadata may become durable in any order, and together cost one round trip.
+ */
+final class Uploads implements SupportsPrefixOperations {
+    private static final Executor THREADS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "iceberg-upload");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final SupportsPrefixOperations io;
+    private final Map<String, byte[]> underWay = new ConcurrentHashMap<>();
+    private CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+
+    Uploads(SupportsPrefixOperations io) {
+        this.io = io;
+    }
+
+    /** Completes once every file that has been closed so far is durable. After one has failed, it always fails. */
+    synchronized CompletableFuture<Void> durable() {
+        return all;
+    }
+
+    synchronized void put(String path, byte[] content) {
+        underWay.put(path, content);
+        all = CompletableFuture.allOf(all, CompletableFuture.runAsync(() -> upload(path, content), THREADS));
+    }
+
+    @Override
+    public InputFile newInputFile(String path) {
+        byte[] content = underWay.get(path);
+        return content == null ? io.newInputFile(path) : new InMemoryInputFile(path, content);
+    }
+
+    @Override
+    public InputFile newInputFile(String path, long length) {
+        return underWay.containsKey(path) ? newInputFile(path) : io.newInputFile(path, length);
+    }
+
+    @Override
+    public OutputFile newOutputFile(String path) {
+        return new OutputFile() {
+            @Override
+            public PositionOutputStream create() {
+                return new Draft(path);
+            }
+
+            @Override
+            public PositionOutputStream createOrOverwrite() {
+                return create();
+            }
+
+            @Override
+            public String location() {
+                return path;
+            }
+
+            @Override
+            public InputFile toInputFile() {
+                return newInputFile(path);
+            }
+        };
+    }
+
+    @Override
+    public void deleteFile(String path) {
+        io.deleteFile(path);
+    }
+
+    @Override
+    public Iterable<FileInfo> listPrefix(String prefix) {
+        return io.listPrefix(prefix);
+    }
+
+    @Override
+    public void deletePrefix(String prefix) {
+        io.deletePrefix(prefix);
+    }
+
+    private void upload(String path, byte[] content) {
+        try {
+            try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+                out.write(content);
+            }
+        } catch (IOException | RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not write " + path, e);
+        } finally {
+            underWay.remove(path);
+        }
+    }
+
+    private final class Draft extends PositionOutputStream {
+        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        private final String path;
+        private boolean closed;
+
+        Draft(String path) {
+            this.path = path;
+        }
+
+        @Override
+        public long getPos() {
+            return bytes.size();
+        }
+
+        @Override
+        public void write(int oneByte) {
+            bytes.write(oneByte);
+        }
+
+        @Override
+        public void write(byte[] some, int offset, int length) {
+            bytes.write(some, offset, length);
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                put(path, bytes.toByteArray());
+            }
+        }
+    }
+}
