@@ -77,7 +77,6 @@ class CorrectorIT extends OnOneTable {
         shipments.assertExact();
     }
 
-    /** A few new rows are read, and many are searched through the index. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
     void aRowThatArrivesInAnotherLaneBeforeTheClaimIsCorrectedToo(int others) {

@@ -1,6 +1,8 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowLength;
 import java.util.ArrayList;
@@ -21,9 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param rows those from {@code end} on are new, and one below it replaces the row at its position
  * @param deleted positions below {@code end}
  * @param updated rows below {@code end} that get some new values, in the order of their positions
+ * @param appended new rows that fit the columns already, as a reader's do. They take the positions after {@code rows}, whatever their own.
+ * @param level the catalog's, which says what layouts the store may write
  */
 public record Revision(
-        long token, int lane, long end, long base, List<Row> rows, List<Long> deleted, List<Update> updated) {
+        long token,
+        int lane,
+        long end,
+        long base,
+        List<Row> rows,
+        List<Long> deleted,
+        List<Update> updated,
+        List<Batch> appended,
+        FormatLevel level) {
     /**
      * The store reads the rest of the row itself, so that a writer need not hold all the rows that it corrects.
      *
@@ -45,6 +57,13 @@ public record Revision(
         rows = List.copyOf(rows);
         deleted = List.copyOf(deleted);
         updated = List.copyOf(updated);
+        appended = List.copyOf(appended);
+    }
+
+    /** A revision without batches, at the newest level. */
+    public Revision(
+            long token, int lane, long end, long base, List<Row> rows, List<Long> deleted, List<Update> updated) {
+        this(token, lane, end, base, rows, deleted, updated, List.of(), FormatLevel.NEWEST);
     }
 
     /** A revision of whole rows. */
@@ -59,6 +78,11 @@ public record Revision(
 
     /** The lane's {@code end} once this revision is committed. */
     public long newEnd() {
+        return firstAppended() + appended.stream().mapToLong(Batch::size).sum();
+    }
+
+    /** The position of the first row of {@link #appended}. */
+    public long firstAppended() {
         return rows.stream().mapToLong(row -> row.position() + 1).reduce(end, Math::max);
     }
 }

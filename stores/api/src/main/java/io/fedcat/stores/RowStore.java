@@ -1,11 +1,13 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,12 +44,16 @@ public interface RowStore extends LaneStore {
     Map<Integer, Long> confirmedRevisions(long version);
 
     /**
-     * The rows of a range that have this key, found through an index. Nothing makes keys unique, so there may be several.
+     * The rows of a range that have one of these keys, found through an index. Nothing makes keys unique, so a key may have several.
      *
      * @param columns they must include every key column
-     * @param key the values of the key columns, in the order of {@code columns}
+     * @param keys all different, each with the values of the key columns in the order of {@code columns}
      */
-    List<Row> find(LaneRange range, Projection columns, List<?> key);
+    List<Row> findAll(LaneRange range, Projection columns, Collection<? extends List<?>> keys);
+
+    default List<Row> find(LaneRange range, Projection columns, List<?> key) {
+        return findAll(range, columns, List.of(key));
+    }
 
     /**
      * Makes every lane of the store a restored catalog's, also those that the table does not have. It only shuts out older
@@ -103,12 +109,21 @@ public interface RowStore extends LaneStore {
     void requireRevision(int lane, long revision);
 
     /**
-     * Checks that a lane has lost no write up to the range's revision, and that it holds the range, without reading its rows. A
+     * Checks that a lane has lost no write up to the range's revision, and that it holds the range, by counting its rows. A
      * revision that the collector has passed is not lost, so an empty range passes even then.
      *
      * @throws io.fedcat.stores.error.MissingDataException if it does not
      */
     void requireHeld(LaneRange range);
+
+    /**
+     * As {@link #requireHeld}, at a bounded cost: of a longer range it counts only so many positions. It begins with the newest, and
+     * each call goes on where the last one that passed has stopped.
+     */
+    void spotCheck(LaneRange range, long mostPositions);
+
+    /** A lane's {@code end} at a committed revision, or at the oldest that the collector has left if that is later. */
+    long endAt(int lane, long revision);
 
     /**
      * The positions of a range whose rows were corrected or deleted between the range's revision and another committed one,
@@ -126,6 +141,7 @@ public interface RowStore extends LaneStore {
      * {@linkplain #kept kept}.
      *
      * @param token of the write claim on the lane
+     * @param level the catalog's
      * @param shown all that the lane should show, read after the claim was granted
      * @param shared what to go on from, as far as the lane has it. It is {@code shown}, or what a backup showed of that if the
      *     lane's later revisions are a lost catalog's.
@@ -138,6 +154,7 @@ public interface RowStore extends LaneStore {
      */
     Set<Long> salvage(
             long token,
+            FormatLevel level,
             LaneRange shown,
             LaneRange shared,
             boolean keepLastWrite,
@@ -146,7 +163,8 @@ public interface RowStore extends LaneStore {
 
     /** A salvage of a lane whose rows and revisions are all the table's own. It returns how many positions were given up. */
     default long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
-        return salvage(token, shown, shown, keepLastWrite, columns, Set.of()).size();
+        return salvage(token, FormatLevel.NEWEST, shown, shown, keepLastWrite, columns, Set.of())
+                .size();
     }
 
     /** The revision that a {@link #salvage} of the lane would go on from. It is 0 if the lane does not exist. */

@@ -51,10 +51,14 @@ public final class Collector extends Worker {
     private final TableClient catalog;
     private final Salvages salvages;
     private final CopyCheck copies;
+    private final RowSurvey rowSurvey;
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
     /** By source, so that each reason is reported once and not in every round. */
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
+
+    /** In this round. */
+    private final Set<String> logsCollected = new HashSet<>();
 
     private @Nullable FileStore cacheHome;
     private @Nullable CacheCollector cache;
@@ -64,6 +68,7 @@ public final class Collector extends Worker {
         this.catalog = new TableClient(context);
         this.salvages = new Salvages(context);
         this.copies = new CopyCheck(context);
+        this.rowSurvey = new RowSurvey(context.stores(), RowSurvey.COUNTED_IN_TURN);
     }
 
     @Override
@@ -107,7 +112,7 @@ public final class Collector extends Worker {
 
     /** No backup names the cache. The survey goes on too, since it finds damaged stores and guards against a catalog that goes back. */
     private void tendWhilePaused(Table table, Retention retention) {
-        if (Survey.of(context, table, retention.lastToken())
+        if (Survey.of(context, table, retention, rowSurvey)
                 .filter(Survey::confirm)
                 .isPresent()) {
             collectCacheAndKeepRoom(table, retention);
@@ -145,7 +150,7 @@ public final class Collector extends Worker {
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */
     private boolean surveyAndCollectFiles(Table table, Retention retention) {
-        Optional<Survey> survey = Survey.of(context, table, retention.lastToken());
+        Optional<Survey> survey = Survey.of(context, table, retention, rowSurvey);
         if (survey.isEmpty()) {
             return false;
         }
@@ -155,6 +160,7 @@ public final class Collector extends Worker {
     }
 
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
+        logsCollected.clear();
         // The logs come first, since the search for their records needs the deleted rows that a row store is about to
         // free.
         if (!salvaged.keeps(table.id(), SourceKind.LOG)) {
@@ -168,6 +174,10 @@ public final class Collector extends Worker {
             } else if (kind == SourceKind.LOG || copies.hasCheckedLogs(table, retention)) {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
+        }
+        if (table.sources().stream()
+                .allMatch(source -> source.kind() != SourceKind.LOG || logsCollected.contains(source.name()))) {
+            rowSurvey.noteLogsCollected();
         }
         collectCacheAndKeepRoom(table, retention);
     }
@@ -206,6 +216,7 @@ public final class Collector extends Worker {
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
         long bytes = log.collect(believed, published);
+        logsCollected.add(source.name());
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
     }

@@ -1,6 +1,8 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
@@ -22,9 +24,9 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
      * Surveys the stores, and first takes over any that a restore's check never saw. If one fails, it reports why and gives nothing.
      *
      * @param table read after the retention, so that it shows every hand-off whose source is to be freed
-     * @param lastToken the retention's
      */
-    static Optional<Survey> of(WorkerContext context, Table table, long lastToken) {
+    static Optional<Survey> of(WorkerContext context, Table table, Retention retention, RowSurvey rows) {
+        long lastToken = retention.lastToken();
         Map<String, Long> rowsInFiles = new HashMap<>();
         // A catalog that went back would otherwise blame a trimmed log, and the way out of that error loses rows.
         List<Source> files = ConfirmedRows.ownFileStores(table);
@@ -39,8 +41,13 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
                 })
                 && passesEach(
                         context, table.sources(), source -> ConfirmedRows.requireRevisionsShown(context, table, source))
-                && passesEach(
-                        context, table.sources(), source -> context.stores().requireSound(table, source));
+                && passesEach(context, table.sources(), source -> {
+                    if (source.kind() == SourceKind.ROWS) {
+                        rows.require(table, source, retention);
+                    } else {
+                        context.stores().requireSound(table, source);
+                    }
+                });
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 

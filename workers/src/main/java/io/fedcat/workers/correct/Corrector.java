@@ -86,7 +86,7 @@ public final class Corrector {
         Source rows = table.source(source);
         KeySearch search =
                 KeySearch.of(corrections, table, rows, context.stores().rows(table, rows));
-        search.requireMissesAreTrue();
+        search.checkMisses();
         return search;
     }
 

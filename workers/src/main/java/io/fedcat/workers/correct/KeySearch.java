@@ -6,38 +6,41 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.EachLane;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.turn.RowWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Which lanes of a row store have the keys of a batch of corrections. The first search takes no claim, so that the other
- * writers need wait only for a search of the rows that have arrived since.
+ * The rows of a row store that have the keys of a batch of corrections. Each lane is asked once for all the keys. The first search
+ * takes no claim, so that the other writers need wait only for a search of what has changed since.
  */
 final class KeySearch {
-    /** Looking one key up in the index costs about as much as reading so many rows' keys. */
-    private static final int ROWS_FOR_A_LOOK_UP = 50;
+    /** So many positions of the whole store are counted before a correction is reported as missed. */
+    private static final long COUNTED_FOR_A_MISS = 1_000_000;
 
     private final List<Correction> corrections;
     private final Table table;
     private final Source source;
     private final RowStore store;
     private final Projection keyColumns;
-    private final List<List<Object>> keys;
+    private final List<Edit> edits;
 
-    /** By lane, the places of the corrections whose key it had. No entry is empty. */
-    private final SortedMap<Integer, BitSet> found = new TreeMap<>();
+    /** By {@linkplain #comparable key}, the places of its corrections, in order. */
+    private final Map<List<Object>, List<Integer>> places = new HashMap<>();
+
+    private final List<List<Object>> keys = new ArrayList<>();
+
+    /** By lane, the rows that have any of the keys, with only their keys. */
+    private final List<List<Row>> found = new ArrayList<>();
 
     private KeySearch(List<Correction> corrections, Table table, Source source, RowStore store) {
         this.corrections = corrections;
@@ -45,51 +48,50 @@ final class KeySearch {
         this.source = source;
         this.store = store;
         this.keyColumns = keyColumnsOf(table, source);
-        this.keys = IntStream.range(0, corrections.size())
-                .mapToObj(i -> keyOf(corrections.get(i), i + 1, table.schema()))
+        this.edits = IntStream.range(0, corrections.size())
+                .mapToObj(i -> editOf(corrections.get(i), i + 1, table.schema()))
                 .toList();
+        for (int place = 0; place < edits.size(); place++) {
+            List<Object> key = edits.get(place).key();
+            List<Integer> same = places.computeIfAbsent(comparable(key), none -> new ArrayList<>());
+            if (same.isEmpty()) {
+                keys.add(key);
+            }
+            same.add(place);
+        }
     }
 
     static KeySearch of(List<Correction> corrections, Table table, Source source, RowStore store) {
         KeySearch search = new KeySearch(corrections, table, source, store);
-        for (int lane = 0; lane < source.lanes().count(); lane++) {
-            search.record(lane, search.lookUp(LaneRange.shownBy(source, lane)));
-        }
+        search.found.addAll(EachLane.map(search.allLanes(), search::lookUp));
         return search;
     }
 
-    /** This search, brought up to the table that a writer sees. It may still name a lane whose row has gone. */
+    /** This search, for the table that a writer sees. */
     KeySearch broughtUpTo(RowWriter writer) {
         KeySearch next = new KeySearch(corrections, writer.table(), writer.source(), writer.store());
-        found.forEach(next::record);
-        boolean keysReadAlike = keyColumns.fields().equals(next.keyColumns.fields());
-        for (int lane = 0; lane < next.source.lanes().count(); lane++) {
-            LaneRange unseen = LaneRange.shownBy(next.source, lane);
-            if (keysReadAlike && lane < source.lanes().count()) {
-                LaneRange seen = LaneRange.shownBy(source, lane);
-                // Only a salvage can bring a key to a position that was searched.
-                if (unseen.revision() == seen.revision() || next.store.lastRepair(lane) <= seen.revision()) {
-                    unseen = unseen.onFrom(Math.max(unseen.from(), seen.to()));
-                }
-            }
-            next.record(
-                    lane,
-                    unseen.length() > (long) ROWS_FOR_A_LOOK_UP * keys.size()
-                            ? next.lookUp(unseen)
-                            : next.scan(unseen));
-            writer.turn().noteProgress();
-        }
+        boolean readsAlike = table.schema().id() == next.table.schema().id()
+                && source.lanes().count() == next.source.lanes().count();
+        next.found.addAll(writer.eachLane(next.allLanes(), lane -> {
+            LaneRange now = LaneRange.shownBy(next.source, lane);
+            return readsAlike && now.revision() == source.lanes().revisionOf(lane)
+                    ? found.get(lane).stream()
+                            .filter(row -> row.position() >= now.from())
+                            .toList()
+                    : next.lookUp(lane);
+        }));
         return next;
     }
 
     /** Fails if a key that was found nowhere may be that of a row which the store has lost. An index cannot show such a loss. */
-    void requireMissesAreTrue() {
+    void checkMisses() {
         BitSet anywhere = new BitSet();
-        found.values().forEach(anywhere::or);
-        if (anywhere.cardinality() < keys.size()) {
-            for (int lane = 0; lane < source.lanes().count(); lane++) {
-                store.requireHeld(LaneRange.shownBy(source, lane));
-            }
+        found.forEach(rows -> rows.forEach(row -> placesOf(row).forEach(anywhere::set)));
+        if (anywhere.cardinality() < edits.size()) {
+            EachLane.map(allLanes(), lane -> {
+                store.spotCheck(LaneRange.shownBy(source, lane), COUNTED_FOR_A_MISS / found.size());
+                return true;
+            });
         }
     }
 
@@ -97,53 +99,35 @@ final class KeySearch {
         return table;
     }
 
-    List<Correction> corrections() {
-        return corrections;
+    /** One for each correction. */
+    List<Edit> edits() {
+        return edits;
     }
 
-    /** The lanes that had any of the keys, in order. */
+    /** The lanes that have any of the keys, in order. */
     List<Integer> lanes() {
-        return List.copyOf(found.keySet());
+        return allLanes().stream().filter(lane -> !found.get(lane).isEmpty()).toList();
     }
 
-    /** The lanes that had the key of the correction at this place. */
-    List<Integer> lanesOf(int place) {
-        return found.entrySet().stream()
-                .filter(lane -> lane.getValue().get(place))
-                .map(Map.Entry::getKey)
-                .toList();
+    /** A lane's rows that have any of the keys, in order. */
+    List<Row> rowsIn(int lane) {
+        return found.get(lane);
     }
 
-    private void record(int lane, BitSet places) {
-        if (!places.isEmpty()) {
-            found.computeIfAbsent(lane, none -> new BitSet()).or(places);
-        }
+    /** The places of the corrections that name one of those rows, in order. */
+    List<Integer> placesOf(Row row) {
+        return Objects.requireNonNull(places.get(comparable(row.values())));
     }
 
-    private BitSet lookUp(LaneRange range) {
-        return IntStream.range(0, keys.size())
-                .parallel()
-                .filter(place -> !store.find(range, keyColumns, keys.get(place)).isEmpty())
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+    private List<Integer> allLanes() {
+        return IntStream.range(0, source.lanes().count()).boxed().toList();
     }
 
-    private BitSet scan(LaneRange range) {
-        if (range.length() <= 0) {
-            return new BitSet();
-        }
-        Set<List<Object>> absent =
-                keys.stream().map(KeySearch::comparable).collect(Collectors.toCollection(HashSet::new));
-        try (RowReader rows = store.read(range, keyColumns)) {
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                absent.remove(comparable(row.values()));
-            }
-        }
-        return IntStream.range(0, keys.size())
-                .filter(place -> !absent.contains(comparable(keys.get(place))))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+    private List<Row> lookUp(int lane) {
+        return store.findAll(LaneRange.shownBy(source, lane), keyColumns, keys);
     }
 
-    static Projection keyColumnsOf(Table table, Source source) {
+    private static Projection keyColumnsOf(Table table, Source source) {
         return Projection.of(
                 table,
                 source,
@@ -159,9 +143,9 @@ final class KeySearch {
                 .toList();
     }
 
-    private static List<Object> keyOf(Correction correction, int number, Schema schema) {
+    private static Edit editOf(Correction correction, int number, Schema schema) {
         try {
-            return Edit.of(correction, schema).key();
+            return Edit.of(correction, schema);
         } catch (CatalogException e) {
             throw e.code().exception("in correction %d: %s", number, e.problem().message());
         }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -109,8 +110,9 @@ public final class Ingester {
         }
         Projection columns = Projection.all(table, target);
         try (RowWriter writer = RowWriter.await(context, table, source, rowsByLane.keySet())) {
-            List<LaneRange> staged = new ArrayList<>();
-            rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, born(writer, lane, rows), columns)));
+            Map<Integer, List<Row>> born = new TreeMap<>();
+            rowsByLane.forEach((lane, rows) -> born.put(lane, born(writer, lane, rows)));
+            List<LaneRange> staged = writer.append(born, columns);
             String what = batch.rows().size() + " new rows";
             writer.turn().report(Step.STAGED, batch.rows().size(), what);
             Publish publish = new Publish(table.name(), source, writer.turn().token(), columns.schemaId(), staged);

@@ -14,10 +14,8 @@ import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
@@ -71,26 +69,22 @@ final class Copy {
         return new Reading(range);
     }
 
-    /** As {@link #read(LaneRange)}, but it also ends after the row that passes so many bytes. With fewer than none, it reads no row. */
-    List<Row> readAbout(LaneRange range, long bytes) {
+    /** As {@link #read(LaneRange)}, but it also ends after the batch that passes so many bytes. With fewer than none, it reads no row. */
+    List<Batch> readAbout(LaneRange range, long bytes) {
         if (bytes < 0) {
             cutShort = true;
             return List.of();
         }
-        List<Row> taken = new ArrayList<>();
+        List<Batch> taken = new ArrayList<>();
         long left = bytes;
         try (Reading batches = new Reading(range)) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
-                for (int i = 0; i < batch.size(); i++) {
-                    Row row = batch.row(i);
-                    taken.add(row);
-                    left -= HeapSize.ofRow(row.values());
-                    if (left < 0 && row.position() + 1 < range.to()) {
-                        cutShort = true;
-                        rows -= batch.size() - (i + 1);
-                        batches.end(row.position() + 1);
-                        return taken;
-                    }
+                taken.add(batch);
+                left -= batch.heapBytes();
+                long end = batch.position(batch.size() - 1) + 1;
+                if (left < 0 && end < range.to()) {
+                    cutShort = true;
+                    batches.end(end);
                 }
             }
         }

@@ -7,10 +7,10 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.HeapSize;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.Turn;
@@ -23,7 +23,7 @@ import java.util.TreeMap;
 /** Appends a log's rows to lanes of a row store. */
 final class IntoRows implements Target {
     /** Correctors wait while they are staged. They are held in memory, so a share of the {@link BatchMemory} bounds them too. */
-    private static final long MAX_POSITIONS = 20_000;
+    private static final long MAX_POSITIONS = 100_000;
 
     private final WorkerContext context;
     private final Route route;
@@ -46,22 +46,18 @@ final class IntoRows implements Target {
         }
     }
 
-    private Optional<Problem> write(Copy copy, Map<Integer, List<Row>> rowsByLane) {
+    private Optional<Problem> write(Copy copy, Map<Integer, List<Batch>> rowsByLane) {
         if (rowsByLane.isEmpty()) {
             return copy.commit(new Destination.Nowhere(), route.to());
         }
         Projection columns = Projection.all(copy.table(), copy.table().source(route.to()));
         try (RowWriter writer = RowWriter.await(context, copy.table(), route.to(), rowsByLane.keySet())) {
-            List<LaneRange> staged = new ArrayList<>();
+            List<LaneRange> staged;
             try {
-                rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, rows, columns)));
+                staged = writer.appendBatches(rowsByLane, columns);
             } catch (MisfitException e) {
                 long index = e.position() - writer.source().lanes().end().get(e.lane());
-                copy.abandonAt(
-                        requireNonNull(rowsByLane.get(e.lane()))
-                                .get((int) index)
-                                .origin(),
-                        e.reason());
+                copy.abandonAt(originAt(requireNonNull(rowsByLane.get(e.lane())), index), e.reason());
                 return Optional.empty();
             }
             Optional<Problem> refusal =
@@ -73,8 +69,8 @@ final class IntoRows implements Target {
         }
     }
 
-    private Map<Integer, List<Row>> read(Copy copy, BatchMemory share) {
-        Map<Integer, List<Row>> rowsByLane = new TreeMap<>();
+    private Map<Integer, List<Batch>> read(Copy copy, BatchMemory share) {
+        Map<Integer, List<Batch>> rowsByLane = new TreeMap<>();
         long positionsLeft =
                 copy.planned().stream().mapToLong(LaneRange::length).sum();
         long bytes = 0;
@@ -82,9 +78,8 @@ final class IntoRows implements Target {
             // Each lane gets its part of what is left, so that the first ones cannot keep the others from moving.
             long part = Math.floorDiv((share.bytes() - bytes) * range.length(), Math.max(1, positionsLeft));
             positionsLeft -= range.length();
-            List<Row> rows = copy.readAbout(range, part);
-            bytes +=
-                    rows.stream().mapToLong(row -> HeapSize.ofRow(row.values())).sum();
+            List<Batch> rows = copy.readAbout(range, part);
+            bytes += rows.stream().mapToLong(Batch::heapBytes).sum();
             if (!rows.isEmpty()) {
                 rowsByLane
                         .computeIfAbsent(rowLane(copy.table(), range.lane()), lane -> new ArrayList<>())
@@ -93,6 +88,17 @@ final class IntoRows implements Target {
         }
         share.resize(bytes);
         return rowsByLane;
+    }
+
+    private static Origin originAt(List<Batch> batches, long index) {
+        long left = index;
+        for (Batch batch : batches) {
+            if (left < batch.size()) {
+                return batch.origin((int) left);
+            }
+            left -= batch.size();
+        }
+        throw new IndexOutOfBoundsException(index);
     }
 
     /** Neighbours share a lane, so that movers of different blocks seldom want the same write claim. */

@@ -1,5 +1,6 @@
 package io.fedcat.workers.turn;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -9,11 +10,13 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
@@ -23,7 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -42,9 +46,10 @@ public final class RowWriter implements AutoCloseable {
     private final Source source;
     private final RowStore store;
     private final Stores stores;
+    private final FormatLevel level;
 
     /** The revision that each lane has been staged under, until it is confirmed. */
-    private final Map<Integer, Long> staged = new TreeMap<>();
+    private final Map<Integer, Long> staged = new ConcurrentHashMap<>();
 
     private boolean checked;
 
@@ -65,6 +70,7 @@ public final class RowWriter implements AutoCloseable {
         }
         this.source = table.source(source);
         this.stores = context.stores();
+        this.level = turn.level();
         stores.takeOverIfRestored(table, this.source);
         this.store = context.stores().rows(table, this.source);
     }
@@ -129,35 +135,82 @@ public final class RowWriter implements AutoCloseable {
         return store;
     }
 
+    /** Works on some lanes side by side, and gives the results in their order. The work must not {@linkplain #stageEach stage}. */
+    public <T> List<T> eachLane(Collection<Integer> lanes, Function<Integer, T> work) {
+        return EachLane.map(lanes, work, turn::noteProgress);
+    }
+
     /** Stages rows at the end of a lane, and returns the range that a commit must name to make them visible. */
     public LaneRange append(int lane, List<Row> rows, Projection columns) {
-        LaneBounds bounds = source.lanes();
-        long end = bounds.end().get(lane);
-        List<Row> placed = IntStream.range(0, rows.size())
-                .mapToObj(i -> rows.get(i).at(end + i))
-                .toList();
-        stage(lane, placed, List.of(), List.of(), columns);
-        return new LaneRange(lane, end, end + rows.size(), bounds.revision().get(lane));
+        return append(Map.of(lane, rows), columns).get(0);
+    }
+
+    /** As {@link #append(int, List, Projection)}, for the rows of several lanes. */
+    public List<LaneRange> append(Map<Integer, List<Row>> rowsByLane, Projection columns) {
+        return stageEach(
+                rowsByLane.entrySet().stream()
+                        .map(lane -> {
+                            List<Row> rows = lane.getValue();
+                            long end = source.lanes().end().get(lane.getKey());
+                            List<Row> placed = IntStream.range(0, rows.size())
+                                    .mapToObj(i -> rows.get(i).at(end + i))
+                                    .toList();
+                            return next(lane.getKey(), placed, List.of(), List.of(), List.of());
+                        })
+                        .toList(),
+                columns);
+    }
+
+    /** As {@link #append(Map, Projection)}, for rows that were read under these columns' schema. */
+    public List<LaneRange> appendBatches(Map<Integer, List<Batch>> batchesByLane, Projection columns) {
+        return stageEach(
+                batchesByLane.entrySet().stream()
+                        .map(lane -> next(lane.getKey(), List.of(), List.of(), List.of(), lane.getValue()))
+                        .toList(),
+                columns);
     }
 
     /** Stages a lane's next revision. See {@link Revision}. */
     public void stage(int lane, List<Row> rows, List<Long> deleted, List<Revision.Update> updated, Projection columns) {
+        stageEach(List.of(next(lane, rows, deleted, updated, List.of())), columns);
+    }
+
+    /** A lane's next revision, for {@link #stageEach}. */
+    public Revision next(
+            int lane, List<Row> rows, List<Long> deleted, List<Revision.Update> updated, List<Batch> appended) {
         LaneBounds bounds = source.lanes();
-        long end = bounds.end().get(lane);
-        long base = bounds.revision().get(lane);
-        if (!checked) {
+        return new Revision(
+                turn.token(),
+                lane,
+                bounds.end().get(lane),
+                bounds.revision().get(lane),
+                rows,
+                deleted,
+                updated,
+                appended,
+                level);
+    }
+
+    /** Stages the revisions of different lanes side by side, and returns the range that each adds. */
+    public List<LaneRange> stageEach(List<Revision> revisions, Projection columns) {
+        if (!checked && !revisions.isEmpty()) {
             requireSameStore();
             ConfirmedRows.requireRevisionsShown(context, table, source);
             checked = true;
         }
-        Revision next = new Revision(turn.token(), lane, end, base, rows, deleted, updated);
-        store.stage(next, columns);
-        staged.put(lane, next.number());
-        turn.noteProgress();
-        if (base == 0) {
+        List<LaneRange> added = EachLane.map(
+                revisions,
+                next -> {
+                    store.stage(next, columns);
+                    staged.put(next.lane(), next.number());
+                    return new LaneRange(next.lane(), next.end(), next.newEnd(), next.base());
+                },
+                turn::noteProgress);
+        if (revisions.stream().anyMatch(next -> next.base() == 0)) {
             // Any other staging finds its base in the same transaction. This one succeeds on any disk.
             requireSameStore();
         }
+        return added;
     }
 
     /**
@@ -168,12 +221,12 @@ public final class RowWriter implements AutoCloseable {
         if (source.isUnwritten()) {
             stores.requireMarker(table, source);
         }
-        for (int lane = 0; lane < source.lanes().count(); lane++) {
+        eachLane(IntStream.range(0, source.lanes().count()).boxed().toList(), lane -> {
             // The cut may be old by now, and the rows that it shows in other writers' lanes collected.
             LaneRange shown = LaneRange.shownBy(source, lane);
             store.requireHeld(shown.onFrom(shown.to()));
-            turn.noteProgress();
-        }
+            return true;
+        });
     }
 
     /** Stages what is left of a lane, and returns the positions that were given up. See {@link RowStore#salvage}. */
@@ -184,6 +237,7 @@ public final class RowWriter implements AutoCloseable {
         staged.put(lane, LaneBounds.revisionAfter(source.lanes().revisionOf(lane), turn.token()));
         return store.salvage(
                 turn.token(),
+                level,
                 LaneRange.shownBy(source, lane),
                 shared,
                 keepLastWrite,
@@ -200,11 +254,10 @@ public final class RowWriter implements AutoCloseable {
             Table now = turn.table();
             if (now.id() == table.id() && now.restoredAt() == table.restoredAt()) {
                 LaneBounds shown = now.source(source.name()).lanes();
-                staged.forEach((lane, revision) -> {
-                    if (shown.revisionOf(lane) == revision) {
-                        store.confirm(lane, revision);
-                        turn.noteProgress();
-                    }
+                staged.entrySet().removeIf(lane -> shown.revisionOf(lane.getKey()) != lane.getValue());
+                eachLane(staged.keySet(), lane -> {
+                    store.confirm(lane, shown.revisionOf(lane));
+                    return true;
                 });
             }
         } catch (StoreException | CatalogException e) {

@@ -8,31 +8,21 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.turn.RowWriter;
 import java.time.Duration;
-import java.util.AbstractList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowLookupsIT extends OnOneTable {
     /** It outlasts the silence that costs a claim of three seconds. */
     private static final Duration LOOKING = Duration.ofSeconds(13);
 
-    /** Every lookup waits for it without computing, as it would for a distant database. */
-    private static final class SlowKey extends AbstractList<Object> {
-        @Override
-        public Object get(int place) {
-            new CompletableFuture<Void>()
-                    .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
-                    .join();
-            return -1L;
-        }
-
-        @Override
-        public int size() {
-            return 1;
-        }
+    /** It waits without computing, as it would for a distant database. */
+    private static boolean lookUp() {
+        return new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, 500, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     @Test
@@ -41,11 +31,8 @@ class SlowLookupsIT extends OnOneTable {
         shipments.ingest(ROWS, 20);
 
         try (RowWriter writer = RowWriter.await(context, shipments.table(), ROWS, List.of(0))) {
-            LaneEdits edits = new LaneEdits(writer, 0);
-            long began = System.nanoTime();
-            while (System.nanoTime() - began < LOOKING.toNanos()) {
-                edits.apply(new Edit(new SlowKey(), Map.of(), true));
-            }
+            long end = System.nanoTime() + LOOKING.toNanos();
+            writer.eachLane(IntStream.range(0, 4096).boxed().toList(), lane -> System.nanoTime() - end < 0 && lookUp());
 
             assertThat(shipments.client().claims(shipments.name()).join().claims())
                     .extracting(Claim::token)

@@ -79,6 +79,11 @@ public record Fixture(Table table) {
         return add(new Column(id, name, ColumnType.parse(type), false));
     }
 
+    /** Adds a column to the key. */
+    public Fixture addKey(int id, String name, String type) {
+        return add(new Column(id, name, ColumnType.parse(type), true));
+    }
+
     public Fixture drop(String name) {
         List<Column> columns = new ArrayList<>(table.schema().columns());
         List<Field> mapping = new ArrayList<>(source().mapping());

@@ -3,6 +3,7 @@ package io.fedcat.stores.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
@@ -15,18 +16,28 @@ import io.fedcat.stores.Traces;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What every {@link RowStore} must do. */
 public abstract class RowStoreContract extends StoreContract {
@@ -606,6 +617,109 @@ public abstract class RowStoreContract extends StoreContract {
         assertThat(read(0, 1200, 1)).isEqualTo(rows(0, 1200, "first"));
         assertThat(read(0, 1, 2)).isEqualTo(rows(0, 1, "first"));
         assertThat(read(1, 1200, 2)).isEqualTo(rows(1, 1199, "second"));
+    }
+
+    @Test
+    void findsMoreKeysAtOnceThanOneStatementTakes() {
+        stage(1, 0, 0, rows(0, 50, "first"));
+        stage(2, 50, 1, List.of(), 7L);
+        List<List<Long>> keys = LongStream.rangeClosed(0, 25_000)
+                .mapToObj(i -> List.of(i % 5000 == 0 ? 105 + i / 5000 : -i))
+                .toList();
+
+        assertThat(store.findAll(range(6, 50, 2), events.all(), keys))
+                .extracting(Row::position)
+                .containsExactly(6L, 8L, 9L, 10L);
+    }
+
+    @Test
+    void findsKeysOfSeveralColumnsAndOfEveryKind() {
+        Fixture keyed =
+                events.addKey(3, "name", "string").addKey(4, "size", "double").addKey(5, "tag", "binary");
+        List<List<Object>> keys = IntStream.range(0, 4)
+                .mapToObj(i -> List.<Object>of(
+                        1L + i / 2, "\"{a,\\\0" + i % 2, i == 0 ? Double.NaN : 0.1 * i, ByteBuffer.wrap(new byte[] {
+                            0, (byte) i
+                        })))
+                .toList();
+        List<Row> rows = IntStream.range(0, 4)
+                .mapToObj(i -> Row.of(
+                        new Origin("log", 0, i),
+                        i,
+                        keys.get(i).get(0),
+                        "note",
+                        keys.get(i).get(1),
+                        keys.get(i).get(2),
+                        keys.get(i).get(3)))
+                .toList();
+        open(keyed).stage(new Revision(1, 0, 0, 0, rows, List.of()), keyed.all());
+        List<Object> mixed =
+                List.of(1L, keys.get(1).get(1), keys.get(3).get(2), keys.get(1).get(3));
+
+        assertThat(open(keyed).findAll(range(0, 4, 1), keyed.all(), List.of(keys.get(3), mixed, keys.get(0))))
+                .containsExactly(rows.get(0), rows.get(3));
+    }
+
+    @Test
+    void batchesAreAppendedAtTheLanesEndWhateverTheirOwnPositions() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        List<Batch> batches = Stream.of(rows(70, 72, "a"), rows(5, 6, "b"))
+                .map(some -> Objects.requireNonNull(
+                        BatchReader.of(events.all(), RowReader.of(some)).next()))
+                .toList();
+
+        store.stage(
+                new Revision(2, 0, 2, 1, List.of(), List.of(), List.of(), batches, FormatLevel.NEWEST), events.all());
+
+        assertThat(read(2, 5, 2))
+                .containsExactly(
+                        row(70, "a").at(2), row(71, "a").at(3), row(5, "b").at(4));
+    }
+
+    @Test
+    void shortRangesReadTogetherAsTheyDoAlone() {
+        stage(1, 0, 0, rows(0, 600, "first"));
+        stage(2, 600, 1, rows(3, 5, "second"), 9L);
+        List<LaneRange> sound =
+                List.of(range(2, 5, 2), range(4, 6, 2), range(9, 10, 2), range(3, 4, 1), range(20, 600, 2));
+
+        for (List<LaneRange> more : List.of(List.<LaneRange>of(), List.of(range(599, 601, 2)))) {
+            Function<LaneRange, BatchReader> together =
+                    store.prefetch(Stream.concat(sound.stream(), more.stream()).toList(), events.all());
+            for (LaneRange range : Stream.concat(sound.stream(), sound.stream()).toList()) {
+                assertThat(together.apply(range).rows().toList())
+                        .isEqualTo(read(range.from(), range.to(), range.revision()));
+            }
+            more.forEach(range -> assertMissing(() -> together.apply(range).next()));
+        }
+    }
+
+    /** PostgreSQL has room for neither of these rows, and not for so many columns. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 2400})
+    void aRowOfManyColumnsIsKeptFoundAndCorrected(int count) {
+        List<Object> samples =
+                List.of("in transit to Durban", Long.MIN_VALUE, -0.0, ByteBuffer.wrap(new byte[22]), "\0".repeat(11));
+        List<String> types = List.of("string", "long", "double", "binary", "string");
+        List<Object> values = new ArrayList<>(List.of(100L, "note"));
+        Fixture wide = events;
+        for (int i = 0; i < count; i++) {
+            wide = wide.add(3 + i, "wide" + i, types.get(i % types.size()));
+            values.add(samples.get(i % samples.size()));
+        }
+        Row row = new Row(new Origin("log", 0, 0), 0, values);
+        Revision.Update update = new Revision.Update(0, Map.of(count - 3, "arrived"));
+        RowStore own = open(wide);
+
+        own.stage(new Revision(1, 0, 0, 0, List.of(row), List.of()), wide.all());
+        own.stage(new Revision(2, 0, 1, 1, List.of(), List.of(), List.of(update)), wide.all());
+
+        assertThat(own.read(range(0, 1, 1), wide.all()).toList()).containsExactly(row);
+        assertThat(own.find(range(0, 1, 2), wide.all(), List.of(100L))).containsExactly(update.applyTo(row));
+        assertThat(own.read(range(0, 1, 2), wide.only("wide" + (count - 4), "note"))
+                        .toList())
+                .extracting(Row::values)
+                .containsExactly(List.of(Long.MIN_VALUE, "note"));
     }
 
     /** Rows at these positions, whose ids are 100 higher. */

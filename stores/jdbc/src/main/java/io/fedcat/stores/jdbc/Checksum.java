@@ -21,14 +21,28 @@ final class Checksum {
         if (value instanceof Long || value instanceof Integer) {
             return add(((Number) value).longValue());
         }
-        // SQLite keeps NaN as text, so NaN is summed as text.
-        if (value instanceof Double number && !number.isNaN()) {
-            return add('d', Double.doubleToLongBits(number));
+        if (value instanceof Double number) {
+            return addReal(number);
         }
-        byte[] bytes =
-                value instanceof byte[] binary ? binary : value.toString().getBytes(StandardCharsets.UTF_8);
-        add(value instanceof byte[] ? 'b' : 't', bytes.length);
-        crc.update(bytes);
+        if (value instanceof byte[] binary) {
+            return addBinary(binary, 0, binary.length);
+        }
+        byte[] text = value.toString().getBytes(StandardCharsets.UTF_8);
+        return addText(text, 0, text.length);
+    }
+
+    /** SQLite keeps NaN as text, so NaN is summed as text. */
+    Checksum addReal(double number) {
+        return Double.isNaN(number) ? add("NaN") : add('d', Double.doubleToLongBits(number));
+    }
+
+    Checksum addText(byte[] utf8, int offset, int length) {
+        add('t', length).crc.update(utf8, offset, length);
+        return this;
+    }
+
+    Checksum addBinary(byte[] bytes, int offset, int length) {
+        add('b', length).crc.update(bytes, offset, length);
         return this;
     }
 

@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
  * null until then. One that has been dropped is remembered, so that it fails to read instead.
  */
 final class Fields {
+    /** PostgreSQL allows a table 1,600 columns in its life. The rest are left for keys. */
+    private static final int MOST_COLUMNS = 1500;
+
     private final Transaction sql;
     private final Map<String, Entry> entries = new TreeMap<>();
     private int lastNumber;
@@ -34,6 +37,8 @@ final class Fields {
     private enum State {
         PLAIN,
         INDEXED,
+        /** It has no SQL column, and all its values are {@linkplain RowCodec packed}. */
+        PACKED,
         DROPPED
     }
 
@@ -77,18 +82,42 @@ final class Fields {
                                     + " store too. Otherwise drop the column again (fedcat schema drop-column), and then run: fedcat salvage")
                             .formatted(field.name()));
         }
-        return entries.containsKey(field.name()) ? quote(field.name()) : "NULL";
+        return entries.containsKey(field.name()) && hasColumn(field) ? quote(field.name()) : "NULL";
     }
 
-    /** Gives every column a place, and the key an index. */
-    void provideFor(Projection columns) throws SQLException {
+    /** Whether a field has a SQL column, or may get one. */
+    boolean hasColumn(Field field) {
+        return !is(field.name(), State.PACKED);
+    }
+
+    /** The SQL for a field's value that the key's index is on. */
+    String keyExpression(Field field) {
+        if (!hasColumn(field)) {
+            throw new StoreException("expected the key's field '%s' to have a SQL column; found none. Remap the column"
+                    .formatted(field.name()));
+        }
+        return expression(field);
+    }
+
+    /**
+     * Gives every column a place, and the key an index.
+     *
+     * @param mayPack whether the catalog's level allows fields without a SQL column
+     */
+    void provideFor(Projection columns, boolean mayPack) throws SQLException {
         List<String> key = new ArrayList<>();
+        List<String> indexed = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             String name = columns.fields().get(i).name();
             String definition =
                     sql.dialect().column(quote(name), columns.columns().get(i).type());
             Entry known = entries.get(name);
-            if (known == null) {
+            if (known == null
+                    && mayPack
+                    && lastNumber >= MOST_COLUMNS
+                    && !columns.columns().get(i).key()) {
+                put(name, new Entry(++lastNumber, definition, State.PACKED.name()));
+            } else if (known == null) {
                 sql.execute("ALTER TABLE versions ADD COLUMN " + definition);
                 put(name, new Entry(++lastNumber, definition, State.PLAIN.name()));
             } else if (!known.definition().equals(definition)) {
@@ -98,12 +127,12 @@ final class Fields {
             }
             if (columns.columns().get(i).key() && !is(name, State.DROPPED)) {
                 key.add(name);
+                indexed.add(keyExpression(columns.fields().get(i)));
             }
         }
         if (!key.isEmpty() && !Set.copyOf(key).equals(named(State.INDEXED))) {
             dropIndex();
-            sql.execute("CREATE INDEX by_key ON versions (%s)"
-                    .formatted(key.stream().map(Fields::quote).collect(Collectors.joining(", "))));
+            sql.execute("CREATE INDEX by_key ON versions (%s)".formatted(String.join(", ", indexed)));
             for (String name : key) {
                 set(name, State.INDEXED);
             }
@@ -121,7 +150,9 @@ final class Fields {
         if (is(name, State.INDEXED)) {
             dropIndex();
         }
-        sql.execute("ALTER TABLE versions DROP COLUMN " + quote(name));
+        if (!is(name, State.PACKED)) {
+            sql.execute("ALTER TABLE versions DROP COLUMN " + quote(name));
+        }
         set(name, State.DROPPED);
     }
 

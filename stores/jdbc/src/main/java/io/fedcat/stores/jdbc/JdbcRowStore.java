@@ -1,11 +1,13 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.EachLane;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
@@ -26,7 +28,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -57,6 +60,9 @@ final class JdbcRowStore implements RowStore {
     /** The restore for which every lane was last seen to have been taken over. Each transaction still tests its own lane. */
     private volatile long takenOverFor;
 
+    /** By lane, the position below which the next {@link #spotCheck} counts. */
+    private final Map<Integer, Long> uncheckedBelow = new ConcurrentHashMap<>();
+
     /** @param open is given what creates a lane's tables */
     JdbcRowStore(Tenancy tenancy, Dialect dialect, Function<Database.Update, Database> open) {
         this.tenancy = tenancy;
@@ -66,9 +72,6 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public void stage(Revision revision, Projection columns) {
-        List<StoredRow> rows = revision.rows().stream()
-                .map(row -> StoredRow.of(row, revision.lane(), columns))
-                .toList();
         if (revision.base() > 0) {
             // A write would create the lane, and hide that it is missing.
             requireLane(revision.lane(), revision.base());
@@ -78,16 +81,14 @@ final class JdbcRowStore implements RowStore {
         database.requireRoom();
         try {
             database.write(
-                    revision.lane(),
-                    connection -> stagings(base, connection).stage(revision, attempt, rows, columns, false));
+                    revision.lane(), connection -> stagings(base, connection).stage(revision, attempt, columns, false));
         } catch (StoreException e) {
             if (!(e.getCause() instanceof SQLException failure && dialect.isTooLarge(failure))) {
                 throw e;
             }
             // Only the database can tell which row it was, since it compresses values first.
             database.write(
-                    revision.lane(),
-                    connection -> stagings(base, connection).stage(revision, attempt, rows, columns, true));
+                    revision.lane(), connection -> stagings(base, connection).stage(revision, attempt, columns, true));
         }
     }
 
@@ -248,10 +249,30 @@ final class JdbcRowStore implements RowStore {
     public void requireHeld(LaneRange range) {
         if (range.revision() > 0) {
             read(range, versions -> {
-                versions.requireHeld(range);
+                versions.requireHeld(range, range);
                 return true;
             });
         }
+    }
+
+    @Override
+    public void spotCheck(LaneRange range, long mostPositions) {
+        long next = uncheckedBelow.getOrDefault(range.lane(), 0L);
+        LaneRange rest = next > range.from() && range.length() > mostPositions ? range.upTo(next) : range;
+        LaneRange part = rest.onFrom(rest.to() - mostPositions);
+        if (range.revision() > 0) {
+            read(range, versions -> {
+                versions.requireHeld(range, part);
+                return true;
+            });
+        }
+        // Not after a failure, so that damage that was found once is found again.
+        uncheckedBelow.put(range.lane(), part.from());
+    }
+
+    @Override
+    public long endAt(int lane, long revision) {
+        return read(new LaneRange(lane, 0, 0, revision), versions -> versions.endAt(revision));
     }
 
     @Override
@@ -274,6 +295,7 @@ final class JdbcRowStore implements RowStore {
     @Override
     public Set<Long> salvage(
             long token,
+            FormatLevel level,
             LaneRange shown,
             LaneRange shared,
             boolean keepLastWrite,
@@ -284,7 +306,7 @@ final class JdbcRowStore implements RowStore {
         database.write(
                 shown.lane(),
                 connection -> givenUp.set(stagings(shown, connection)
-                        .salvage(token, attempt, shown, shared, keepLastWrite, columns, unwanted)));
+                        .salvage(token, level, attempt, shown, shared, keepLastWrite, columns, unwanted)));
         return Objects.requireNonNull(givenUp.get());
     }
 
@@ -294,25 +316,40 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public List<Row> find(LaneRange range, Projection columns, List<?> key) {
+    public Function<LaneRange, BatchReader> prefetch(List<LaneRange> ranges, Projection columns) {
+        RangesAtOnce together =
+                new RangesAtOnce(ranges, some -> read(some.get(0), versions -> versions.readEach(some, columns)));
+        return range -> together.take(range)
+                .map(rows -> PagedReader.of(range, columns, page -> new PagedReader.Page(rows, range.to())))
+                .orElseGet(() -> batches(range, columns));
+    }
+
+    @Override
+    public List<Row> findAll(LaneRange range, Projection columns, Collection<? extends List<?>> keys) {
         List<Column> keyColumns = columns.columns().stream().filter(Column::key).toList();
+        List<Field> fields = keyColumns.stream()
+                .map(column -> columns.fields().get(columns.columns().indexOf(column)))
+                .toList();
+        List<List<Object>> wanted =
+                keys.stream().map(key -> stored(key, keyColumns)).toList();
+        if (range.length() <= 0) {
+            return List.of();
+        }
+        return read(range, versions -> versions.find(range, columns, fields, wanted)).stream()
+                .map(row -> row.toRow(range.lane(), columns))
+                .toList();
+    }
+
+    private static List<Object> stored(List<?> key, List<Column> keyColumns) {
         if (key.isEmpty() || key.size() != keyColumns.size()) {
             throw new StoreException("expected a value for each of the key columns %s; found %s"
                     .formatted(keyColumns.stream().map(Column::name).toList(), key));
         }
-        Map<Field, Object> wanted = new HashMap<>();
-        for (int i = 0; i < key.size(); i++) {
-            Column column = keyColumns.get(i);
-            wanted.put(
-                    columns.fields().get(columns.columns().indexOf(column)),
-                    StoredRow.store(Values.fit(key.get(i), column.type())));
+        Object[] values = new Object[key.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = StoredRow.store(Values.fit(key.get(i), keyColumns.get(i).type()));
         }
-        if (range.length() <= 0) {
-            return List.of();
-        }
-        return read(range, versions -> versions.find(range, columns, wanted)).stream()
-                .map(row -> row.toRow(range.lane(), columns))
-                .toList();
+        return List.of(values);
     }
 
     @Override
@@ -457,15 +494,17 @@ final class JdbcRowStore implements RowStore {
     /** A lane that another collector vacates meanwhile is left out, as it would be a moment later. */
     private <T> Map<Integer, T> readEachLane(IntFunction<Database.Query<T>> query) {
         Map<Integer, T> results = new TreeMap<>();
-        for (int lane : database.lanes()) {
-            try {
-                results.put(lane, database.read(lane, query.apply(lane)));
-            } catch (MissingDataException e) {
-                if (database.exists(lane)) {
-                    throw e;
-                }
-            }
-        }
+        EachLane.map(database.lanes(), lane -> {
+                    try {
+                        return Map.of(lane, database.read(lane, query.apply(lane)));
+                    } catch (MissingDataException e) {
+                        if (database.exists(lane)) {
+                            throw e;
+                        }
+                        return Map.<Integer, T>of();
+                    }
+                })
+                .forEach(results::putAll);
         return results;
     }
 

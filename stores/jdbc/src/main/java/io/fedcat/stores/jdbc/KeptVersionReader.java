@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -109,9 +110,12 @@ final class KeptVersionReader {
     }
 
     private static List<KeptRows.Value> values(List<String> fields, @Nullable Object[] stored) {
-        List<KeptRows.Value> values = new ArrayList<>(fields.size());
-        for (String field : fields) {
-            Object value = stored[RowCodec.HEAD.size() + values.size()];
+        Map<String, @Nullable Object> all = new LinkedHashMap<>();
+        fields.forEach(field -> all.put(field, stored[RowCodec.HEAD.size() + all.size()]));
+        all.putAll(RowCodec.packedIn((byte[]) Objects.requireNonNull(stored[5])));
+        List<KeptRows.Value> values = new ArrayList<>(all.size());
+        for (String field : all.keySet()) {
+            Object value = all.get(field);
             if (value instanceof byte[] bytes) {
                 value = ByteBuffer.wrap(bytes);
             } else if (value instanceof Integer small) {
@@ -125,6 +129,9 @@ final class KeptVersionReader {
     /** A driver counts a fetch in rows, so the largest of them decides how many fit a page. */
     private int rowsInAFetch(Map<String, Integer> types, String from) throws SQLException {
         StringJoiner lengths = new StringJoiner(" + ").add("0");
+        sql.dialect()
+                .bytesOf("v.fedcat_value_checksums", ColumnType.of(ColumnType.Kind.BINARY))
+                .ifPresent(lengths::add);
         types.forEach((field, type) -> sql.dialect()
                 .bytesOf(
                         "v." + Fields.quote(field),

@@ -14,6 +14,9 @@ import java.util.function.Function;
 final class PagedReader implements BatchReader.Filler {
     static final int PAGE_POSITIONS = 2048;
 
+    /** Pages grow up to this while their rows are short, since each costs a transaction. */
+    private static final int LONGEST_PAGE = 16_384;
+
     /** The rows below {@code end}, which is past the start of the range that was asked for, but may be short of its end. */
     record Page(List<StoredRow> rows, long end) {}
 
@@ -23,6 +26,7 @@ final class PagedReader implements BatchReader.Filler {
     private LaneRange rest;
     private List<StoredRow> page = List.of();
     private int index;
+    private long pagePositions = PAGE_POSITIONS;
 
     private PagedReader(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
         this.rest = range;
@@ -40,7 +44,8 @@ final class PagedReader implements BatchReader.Filler {
             if (rest.length() <= 0) {
                 return false;
             }
-            Page next = pages.apply(rest.upTo(rest.from() + PAGE_POSITIONS));
+            Page next = pages.apply(rest.upTo(rest.from() + pagePositions));
+            pagePositions = Math.min(2 * (next.end() - rest.from()), LONGEST_PAGE);
             page = next.rows();
             index = 0;
             rest = rest.onFrom(next.end());

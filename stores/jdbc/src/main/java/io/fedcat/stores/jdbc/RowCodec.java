@@ -1,20 +1,21 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each value that is not null has a checksum of its own, so that a query can check just the columns that it reads and a
  * column can be dropped without rewriting rows. {@code fedcat_value_checksums} lists them by field number, and {@code
  * fedcat_checksum} covers that list, the position, the revision and the origin. A deleted row is a version with no origin.
+ *
+ * <p>From format level 12 on, the list may be followed by <b>packed</b> values, each after its field's number and name. They are those
+ * of a row that is too wide for its SQL columns, and of the fields that have none. The database can move one long value out of a row.
  */
 final class RowCodec {
     static final List<String> HEAD = List.of(
@@ -35,8 +39,11 @@ final class RowCodec {
             "fedcat_value_checksums",
             "fedcat_checksum");
 
+    static final List<Kind> HEAD_KINDS =
+            List.of(Kind.WHOLE, Kind.WHOLE, Kind.TEXT, Kind.SHORT_WHOLE, Kind.WHOLE, Kind.BINARY, Kind.WHOLE);
+
     /** As many bits as fit in four bytes of a variable-length number. */
-    private static final long VALUE_CHECKSUM_MASK = (1 << 28) - 1;
+    static final long VALUE_CHECKSUM_MASK = (1 << 28) - 1;
 
     private static final long NULL_CHECKSUM = -1;
 
@@ -44,7 +51,13 @@ final class RowCodec {
     private final Projection columns;
     private final List<String> expressions;
     private final int[] numbers;
-    private final Map<Long, Integer> firstColumnByNumber = new HashMap<>();
+
+    /** The columns whose values follow the head. */
+    private final int[] selected;
+
+    /** By a field's number, the first column that reads it, or -1. */
+    private final int[] firstColumn;
+
     private final Checksum checksum = new Checksum();
 
     /**
@@ -62,60 +75,67 @@ final class RowCodec {
         this.dialect = dialect;
         this.columns = columns;
         this.numbers = fields.numbers(columns);
-        this.expressions = Stream.concat(
-                        HEAD.stream(), columns.fields().stream().map(fields::expression))
+        List<String> all = columns.fields().stream().map(fields::expression).toList();
+        this.selected = IntStream.range(0, numbers.length)
+                .filter(i -> numbers[i] > 0 && fields.hasColumn(columns.fields().get(i)))
+                .toArray();
+        this.expressions = Stream.concat(HEAD.stream(), Arrays.stream(selected).mapToObj(all::get))
                 .toList();
-        for (int i = 0; i < numbers.length; i++) {
-            firstColumnByNumber.putIfAbsent((long) numbers[i], i);
+        this.firstColumn = new int[fields.lastNumber() + 1];
+        Arrays.fill(firstColumn, -1);
+        for (int i = numbers.length - 1; i >= 0; i--) {
+            firstColumn[numbers[i]] = i;
         }
     }
 
-    /** The SQL for each value that {@link #decode} reads and {@link #encode} returns. */
+    /** The SQL for each value that {@link #decode} reads. */
     List<String> expressions() {
         return expressions;
     }
 
-    @Nullable
-    Object[] encode(StoredRow row, long since) {
-        ByteWriter valueChecksums = new ByteWriter();
-        valueChecksums.number(
-                row.values().stream().filter(value -> value != null).count());
-        for (int i = 0; i < numbers.length; i++) {
-            if (row.values().get(i) != null) {
-                valueChecksums.number(numbers[i]).number(checksumOf(row.values().get(i)));
-            }
-        }
-        Origin origin = row.origin();
-        List<@Nullable Object> all = head(
-                row.position(), since, origin.source(), origin.lane(), origin.position(), valueChecksums.toArray());
-        all.addAll(row.values());
-        return all.toArray();
-    }
-
-    @Nullable
-    Object[] encodeDeleted(long position, long since) {
-        return Arrays.copyOf(head(position, since, null, null, null, null).toArray(), expressions.size());
-    }
-
     Version decode(ResultSet row) throws SQLException {
         @Nullable Object[] stored = valuesOf(row, expressions.size(), dialect);
-        long position = row.getLong(1);
+        long position = stored[0] instanceof Number number ? number.longValue() : 0;
         if (!hasSoundHead(stored, checksum)) {
             return new Version(position, null, "does not match its checksum");
         }
-        if (!(stored[2] instanceof String source && stored[5] instanceof byte[] valueChecksums)) {
+        if (!(stored[2] instanceof String source
+                && stored[3] instanceof Number lane
+                && stored[4] instanceof Number originPosition
+                && stored[5] instanceof byte[] valueChecksums)) {
             return new Version(position, null, null);
         }
-        List<@Nullable Object> values = Arrays.asList(stored).subList(HEAD.size(), stored.length);
-        long[] expected = expectedChecksums(valueChecksums);
-        for (int i = 0; i < expected.length; i++) {
-            if (checksumOf(values.get(i)) != expected[i]) {
+        @Nullable Object[] values = new Object[numbers.length];
+        for (int i = 0; i < selected.length; i++) {
+            values[selected[i]] = stored[HEAD.size() + i];
+        }
+        ByteReader in = new ByteReader(valueChecksums);
+        long[] expected = expectedChecksums(in);
+        if (in.remaining() > 0) {
+            unpack(in, values);
+        }
+        for (int i = 0; i < values.length; i++) {
+            if (checksumOf(values[i]) != expected[firstColumn[numbers[i]]]) {
                 String column = columns.columns().get(i).name();
                 return new Version(position, null, "has a value of '" + column + "' that does not match its checksum");
             }
         }
-        return new Version(
-                position, new StoredRow(new Origin(source, row.getInt(4), row.getLong(5)), position, values), null);
+        Origin origin = new Origin(source, lane.intValue(), originPosition.longValue());
+        return new Version(position, new StoredRow(origin, position, Arrays.asList(values)), null);
+    }
+
+    /** The packed values of a version whose head is sound, by their fields' names. */
+    static Map<String, Object> packedIn(byte[] valueChecksums) {
+        ByteReader in = new ByteReader(valueChecksums);
+        for (long left = 2 * in.number(); left > 0; left--) {
+            in.number();
+        }
+        Map<String, Object> values = new LinkedHashMap<>();
+        while (in.remaining() > 0) {
+            in.number();
+            values.put(in.text(), Cell.unpack(in));
+        }
+        return values;
     }
 
     static @Nullable Object[] valuesOf(ResultSet row, int count, Dialect dialect) throws SQLException {
@@ -170,30 +190,34 @@ final class RowCodec {
         return fields;
     }
 
-    private long[] expectedChecksums(byte[] valueChecksums) {
+    /** For each column that is the first to read its field. */
+    private long[] expectedChecksums(ByteReader in) {
         long[] expected = new long[numbers.length];
         Arrays.fill(expected, NULL_CHECKSUM);
-        ByteReader in = new ByteReader(valueChecksums);
         for (long left = in.number(); left > 0; left--) {
-            Integer column = firstColumnByNumber.get(in.number());
+            int column = firstColumnOf(in.number());
             long value = in.number();
-            if (column != null) {
+            if (column >= 0) {
                 expected[column] = value;
             }
-        }
-        if (firstColumnByNumber.size() < numbers.length) {
-            // Several columns read one field.
-            Arrays.setAll(expected, i -> expected[firstColumnByNumber.getOrDefault((long) numbers[i], i)]);
         }
         return expected;
     }
 
-    /** The values, followed by their checksum. */
-    private List<@Nullable Object> head(@Nullable Object... values) {
-        List<@Nullable Object> head = new ArrayList<>(Arrays.asList(values));
-        head.forEach(checksum::add);
-        head.add(checksum.finish());
-        return head;
+    private void unpack(ByteReader in, @Nullable Object[] values) {
+        while (in.remaining() > 0) {
+            int column = firstColumnOf(in.number());
+            in.skipText();
+            Object value = Cell.unpack(in);
+            if (column >= 0 && values[column] == null) {
+                values[column] = value;
+            }
+        }
+        Arrays.setAll(values, i -> values[i] == null ? values[firstColumn[numbers[i]]] : values[i]);
+    }
+
+    private int firstColumnOf(long number) {
+        return number < firstColumn.length ? firstColumn[(int) number] : -1;
     }
 
     private long checksumOf(@Nullable Object value) {

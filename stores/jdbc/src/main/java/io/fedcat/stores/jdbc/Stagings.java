@@ -1,34 +1,33 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore.LastWrite;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.LaneState.Held;
 import io.fedcat.stores.jdbc.RowCodec.Version;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the next revision of one lane, within one transaction. {@link Versions} describes how rows are kept. */
 final class Stagings {
     /** So many rows are asked for by one statement. */
-    private static final int UPDATES_AT_ONCE = 512;
+    private static final int UPDATES_AT_ONCE = 2048;
 
     private final Transaction sql;
     private final LaneState state;
@@ -42,9 +41,8 @@ final class Stagings {
         this.kept = new KeptVersions(sql, state);
     }
 
-    /** @param singly whether to insert each row on its own, which is slow, but names one that is too large */
-    void stage(Revision next, long attempt, List<StoredRow> rows, Projection columns, boolean singly)
-            throws SQLException {
+    /** @param carefully whether to insert each large row on its own, which is slow, but names one that is too large */
+    void stage(Revision next, long attempt, Projection columns, boolean carefully) throws SQLException {
         boolean afterRepair = state.attempt() <= LaneState.REPAIR;
         state.requireNotSucceeded(next.token());
         if (state.isPending()) {
@@ -54,38 +52,49 @@ final class Stagings {
         }
         state.admit(next.token(), attempt, next.base(), columns.schemaId());
         state.requireRevision(next.base());
-        RowCodec codec = prepare(columns);
+        boolean mayPack = next.level().has(FormatLevel.LEVEL_12);
+        prepare(columns, mayPack);
         eraseAfter(next.base(), next.end(), afterRepair);
 
         long revision = next.number();
         long newEnd = next.newEnd();
-        int replaced = supersede(next);
-        List<@Nullable Object[]> added = new ArrayList<>();
-        for (StoredRow row : rows) {
-            if (singly) {
-                insertSingly(codec, row, next, columns);
-            } else {
-                added.add(codec.encode(row, revision));
+        List<Long> replaced = Corrections.supersede(sql, next);
+        RowEncoder out = new RowEncoder(sql, "versions", state.fields(), columns, revision, mayPack);
+        Adder adder = carefully
+                ? (batch, row, position) -> out.addCarefully(batch, row, next.lane(), position, sql)
+                : out::add;
+        addRows(next.rows().iterator(), next.lane(), columns, adder);
+        long appendedAt = next.firstAppended();
+        Set<Long> given = next.rows().stream().map(Row::position).collect(Collectors.toSet());
+        for (long position = next.end(); position < appendedAt; position++) {
+            if (!given.contains(position)) {
+                out.addDeleted(position);
             }
         }
-        next.deleted().forEach(position -> added.add(codec.encodeDeleted(position, revision)));
-        Set<Long> given = rows.stream().map(StoredRow::position).collect(Collectors.toSet());
-        LongStream.range(next.end(), newEnd)
-                .filter(position -> !given.contains(position))
-                .forEach(position -> added.add(codec.encodeDeleted(position, revision)));
-        insert(codec, added);
-        insertUpdated(next, codec, columns);
+        for (Batch batch : next.appended()) {
+            for (int row = 0; row < batch.size(); row++) {
+                adder.add(batch, row, appendedAt++);
+            }
+        }
+        for (long position : next.deleted()) {
+            out.addDeleted(position);
+        }
+        addUpdated(next, columns, adder);
+        boolean mayHaveChanged = out.finish();
         if (newEnd > next.end()) {
             sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", newEnd, next.end(), System.currentTimeMillis());
         }
         state.record(next.base(), new Held(revision, newEnd));
         state.save();
-        readBack(new LaneRange(next.lane(), next.end(), newEnd, revision), replaced, columns);
+        if (mayHaveChanged) {
+            readBack(new LaneRange(next.lane(), next.end(), newEnd, revision), replaced, columns);
+        }
     }
 
     /** See {@link io.fedcat.stores.RowStore#salvage}. */
     Set<Long> salvage(
             long token,
+            FormatLevel level,
             long attempt,
             LaneRange shown,
             LaneRange shared,
@@ -106,7 +115,8 @@ final class Stagings {
         }
         state.admit(token, attempt, collected ? state.keptRevision() : shown.revision(), columns.schemaId());
         state.writeFrom(shown.from());
-        RowCodec codec = prepare(columns);
+        boolean mayPack = level.has(FormatLevel.LEVEL_12);
+        prepare(columns, mayPack);
         eraseAfter(survivor.revision(), end, true);
 
         long revision = LaneBounds.revisionAfter(shown.revision(), token);
@@ -120,11 +130,11 @@ final class Stagings {
                         .map(position -> new Object[] {revision, position, revision})
                         .toList());
         kept.copy("kept_" + token + "_damaged", "fedcat_until = " + revision);
-        insert(
-                codec,
-                givenUp.stream()
-                        .map(position -> codec.encodeDeleted(position, revision))
-                        .toList());
+        RowEncoder out = new RowEncoder(sql, "versions", state.fields(), columns, revision, mayPack);
+        for (long position : givenUp) {
+            out.addDeleted(position);
+        }
+        out.finish();
         // The deleted rows say which positions were given up, and mark the lane until a discard.
         kept.copy("kept_" + token + KeptVersions.GIVEN_UP, "fedcat_since = " + revision);
         state.record(survivor.revision(), new Held(revision, shown.to()));
@@ -240,76 +250,33 @@ final class Stagings {
         state.settle(revision);
     }
 
-    private RowCodec prepare(Projection columns) throws SQLException {
-        state.fields().provideFor(columns);
-        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
-        if (Set.copyOf(codec.expressions()).size() < codec.expressions().size()) {
+    private void prepare(Projection columns, boolean mayPack) throws SQLException {
+        state.fields().provideFor(columns, mayPack);
+        // Asking for a field that was collected fails.
+        columns.fields().forEach(state.fields()::expression);
+        Set<String> names = new HashSet<>(RowCodec.HEAD);
+        if (!columns.fields().stream().map(Field::name).allMatch(names::add)) {
             throw new StoreException("expected each column to have a field of its own in '%s'; remap one of them"
                     .formatted(columns.source()));
         }
-        return codec;
     }
 
     /** Erases what was staged after a revision at which the lane ended at {@code end}. */
     private void eraseAfter(long revision, long end, boolean scanAll) throws SQLException {
         sql.execute("DELETE FROM versions WHERE fedcat_position >= ?", end);
         sql.execute("DELETE FROM arrivals WHERE end_position > ?", end);
+        Corrections.undoAfter(sql, revision);
         if (scanAll) {
             sql.execute("DELETE FROM versions WHERE fedcat_since > ?", revision);
-        } else {
-            // A corrected row is found through the version that it superseded, which spares an index.
-            sql.execute("""
-                    DELETE FROM versions WHERE fedcat_since > ?
-                        AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until > ?)""", revision, revision);
         }
-        sql.execute("UPDATE versions SET fedcat_until = NULL WHERE fedcat_until > ?", revision);
     }
 
-    /** Ends the versions that the revision replaces or deletes, and returns how many those are. */
-    private int supersede(Revision next) throws SQLException {
-        Stream<Long> replaced = next.rows().stream().map(Row::position).filter(position -> position < next.end());
-        List<Long> positions = Stream.of(
-                        replaced,
-                        next.deleted().stream(),
-                        next.updated().stream().map(Revision.Update::position))
-                .flatMap(some -> some)
-                .toList();
-        int[] changed = sql.executeEach(
-                """
-                UPDATE versions SET fedcat_until = ?
-                WHERE fedcat_position = ? AND fedcat_until IS NULL AND fedcat_origin_source IS NOT NULL""",
-                positions.stream()
-                        .map(position -> new Object[] {next.number(), position})
-                        .toList());
-        for (int i = 0; i < changed.length; i++) {
-            if (changed[i] != 1) {
-                throw new MissingDataException("expected one row to correct at position %d of lane %d; found %d"
-                        .formatted(positions.get(i), next.lane(), changed[i]));
-            }
-        }
-        return positions.size();
-    }
-
-    private void insertSingly(RowCodec codec, StoredRow row, Revision next, Projection columns) throws SQLException {
-        try {
-            insert(codec, Collections.singletonList(codec.encode(row, next.number())));
-        } catch (SQLException e) {
-            if (!sql.dialect().isTooLarge(e)) {
-                throw e;
-            }
-            // The message of a batch has the row's values in it.
-            String why = String.valueOf(
-                    Objects.requireNonNullElse(e.getNextException(), e).getMessage());
-            throw columns.misfit(
-                    next.lane(),
-                    row.position(),
-                    "it or its key is too large for the row store (%s)"
-                            .formatted(why.lines().findFirst().orElse("")));
-        }
+    private interface Adder {
+        void add(Batch batch, int row, long position) throws SQLException;
     }
 
     /** It holds a page of rows at a time, however many and large they are. */
-    private void insertUpdated(Revision next, RowCodec codec, Projection columns) throws SQLException {
+    private void addUpdated(Revision next, Projection columns, Adder adder) throws SQLException {
         for (int done = 0; done < next.updated().size(); ) {
             List<Revision.Update> updates = next.updated()
                     .subList(
@@ -317,31 +284,41 @@ final class Stagings {
                             Math.min(done + UPDATES_AT_ONCE, next.updated().size()));
             List<StoredRow> before = versions.readAt(
                     next.lane(), updates.stream().map(Revision.Update::position).toList(), next.base(), columns);
-            insert(
-                    codec,
-                    () -> IntStream.range(0, before.size())
-                            .mapToObj(i -> updates.get(i).applyTo(before.get(i).toRow(next.lane(), columns)))
-                            .map(row -> codec.encode(StoredRow.of(row, next.lane(), columns), next.number()))
-                            .iterator());
+            Iterator<Row> after = IntStream.range(0, before.size())
+                    .mapToObj(i -> updates.get(i).applyTo(before.get(i).toRow(next.lane(), columns)))
+                    .iterator();
+            addRows(after, next.lane(), columns, adder);
             done += before.size();
         }
     }
 
-    private void insert(RowCodec codec, Iterable<@Nullable Object[]> encoded) throws SQLException {
-        List<String> names = codec.expressions();
-        sql.executeEach(
-                "INSERT INTO versions (%s) VALUES (%s)"
-                        .formatted(String.join(", ", names), String.join(", ", Collections.nCopies(names.size(), "?"))),
-                encoded);
+    private static void addRows(Iterator<Row> rows, int lane, Projection columns, Adder adder) throws SQLException {
+        if (!rows.hasNext()) {
+            return;
+        }
+        RowReader fitted = () -> {
+            if (!rows.hasNext()) {
+                return null;
+            }
+            Row row = rows.next();
+            return new StoredRow(row.origin(), row.position(), row.values()).toRow(lane, columns);
+        };
+        try (BatchReader batches = BatchReader.of(columns, fitted)) {
+            for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                for (int row = 0; row < batch.size(); row++) {
+                    adder.add(batch, row, batch.position(row));
+                }
+            }
+        }
     }
 
     /**
      * Checks what was just written against its checksums. If a trigger, a rule or a setting of the database changes values,
      * the staging then fails while the rows still exist where they came from.
      */
-    private void readBack(LaneRange appended, int replaced, Projection columns) throws SQLException {
-        List<Version> replacements = replaced == 0 ? List.of() : versions.replacements(appended.revision(), columns);
-        if (replacements.size() != replaced
+    private void readBack(LaneRange appended, List<Long> replaced, Projection columns) throws SQLException {
+        List<Version> replacements = versions.writtenAt(replaced, appended.revision(), columns);
+        if (replacements.size() != replaced.size()
                 || replacements.stream().anyMatch(version -> version.damage() != null)
                 || !versions.findDamage(appended, columns).isEmpty()) {
             throw new StoreException(

@@ -6,22 +6,11 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A row in the four kinds of value that every {@link Dialect} has. */
 record StoredRow(Origin origin, long position, List<@Nullable Object> values) {
-    static StoredRow of(Row row, int lane, Projection columns) {
-        @Nullable Object[] fitted = row.values().toArray();
-        columns.fit(lane, row.position(), fitted);
-        List<@Nullable Object> values = new ArrayList<>(fitted.length);
-        for (Object value : fitted) {
-            values.add(value == null ? null : store(value));
-        }
-        return new StoredRow(row.origin(), row.position(), values);
-    }
-
     static Object store(Object value) {
         if (value instanceof Float || value instanceof Double) {
             return ((Number) value).doubleValue();

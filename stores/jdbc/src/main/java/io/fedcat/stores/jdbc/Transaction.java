@@ -1,6 +1,9 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.jdbc.sql.Kind;
+import io.fedcat.stores.jdbc.sql.RowSink;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import java.sql.Connection;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements of one transaction, which someone else begins and ends. */
 final class Transaction {
+    /** So many values are given to one statement. */
+    private static final int MOST_VALUES = 10_000;
+
     private final Connection connection;
     private final Dialect dialect;
 
@@ -38,6 +44,26 @@ final class Transaction {
 
     Dialect dialect() {
         return dialect;
+    }
+
+    RowSink sink(String table, List<String> quotedColumns, List<Kind> kinds) throws SQLException {
+        return dialect.bulk(connection, table, quotedColumns, kinds)
+                .orElseGet(() -> new Insertion(this, table, quotedColumns));
+    }
+
+    /** {@link Dialect#among} for any number of values, as one condition for each statement that they need. */
+    List<Condition> among(List<String> expressions, List<List<Object>> values) {
+        int most = Math.max(1, MOST_VALUES / expressions.size());
+        return IntStream.iterate(0, from -> from < values.size(), from -> from + most)
+                .mapToObj(from ->
+                        dialect.among(expressions, values.subList(from, Math.min(from + most, values.size()))))
+                .toList();
+    }
+
+    List<Condition> atPositions(List<Long> positions) {
+        return among(
+                List.of("fedcat_position"),
+                positions.stream().map(List::<Object>of).toList());
     }
 
     /** Returns how many rows it changed. */

@@ -1,10 +1,12 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.jdbc.RowCodec.Version;
+import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
@@ -14,9 +16,12 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +32,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +47,9 @@ final class Versions {
     private static final String VISIBLE = """
             fedcat_position >= ? AND fedcat_position < ?
                 AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?)""";
+
+    /** The same for rows that another index finds. The sum keeps the database from choosing that of the positions. */
+    private static final String VISIBLE_OF_THOSE = VISIBLE.replace("fedcat_position", "fedcat_position + 0");
 
     /** So many are counted by one statement, which thus stays short however large the lane is. */
     private static final long COUNTED_POSITIONS = 100_000;
@@ -119,15 +129,7 @@ final class Versions {
     /** The rows at the first of some positions, which are few and in order. It gives as many as fit a page, and at least one. */
     List<StoredRow> readAt(int lane, List<Long> positions, long revision, Projection columns) throws SQLException {
         LaneRange range = new LaneRange(lane, positions.get(0), positions.get(positions.size() - 1) + 1, revision);
-        String condition = "%s AND fedcat_position IN (%s)"
-                .formatted(VISIBLE, positions.stream().map(String::valueOf).collect(Collectors.joining(", ")));
-        AtomicLong bytesLeft = new AtomicLong(BatchMemory.BATCH_BYTES);
-        List<Version> found = stream(
-                columns,
-                version -> version,
-                version -> bytesLeft.addAndGet(-bytesOf(version)) >= 0,
-                condition,
-                boundsOf(range));
+        List<Version> found = firstAt(range, positions, columns);
         for (int i = 0; i < Math.max(1, found.size()); i++) {
             Version version = i < found.size() ? found.get(i) : null;
             if (version == null || i >= positions.size() || version.position() != positions.get(i)) {
@@ -138,6 +140,50 @@ final class Versions {
             }
         }
         return rows(found);
+    }
+
+    /** The rows of those of some short ranges that are sound and fit a page. All are of one revision. */
+    Map<LaneRange, List<StoredRow>> readEach(List<LaneRange> ranges, Projection columns) throws SQLException {
+        List<Long> positions = ranges.stream()
+                .flatMap(range -> LongStream.range(range.from(), range.to()).boxed())
+                .distinct()
+                .sorted()
+                .toList();
+        LaneRange all = new LaneRange(
+                ranges.get(0).lane(),
+                positions.get(0),
+                positions.get(positions.size() - 1) + 1,
+                ranges.get(0).revision());
+        state.requireRange(all);
+        List<Version> found = firstAt(all, positions, columns);
+        NavigableMap<Long, List<Version>> byPosition =
+                found.stream().collect(Collectors.groupingBy(Version::position, TreeMap::new, Collectors.toList()));
+        if (found.stream().mapToLong(Versions::bytesOf).sum() > BatchMemory.BATCH_BYTES) {
+            // The position that did not fit may have further versions.
+            byPosition.pollLastEntry();
+        }
+        Map<LaneRange, List<StoredRow>> rows = new HashMap<>();
+        for (LaneRange range : ranges) {
+            List<Version> own = byPosition.subMap(range.from(), range.to()).values().stream()
+                    .flatMap(List::stream)
+                    .toList();
+            if (damage(range, own).isEmpty()) {
+                rows.put(range, rows(own));
+            }
+        }
+        return rows;
+    }
+
+    /** The versions at some positions of a range, up to and including the first that does not fit a page. */
+    private List<Version> firstAt(LaneRange range, List<Long> positions, Projection columns) throws SQLException {
+        Condition condition = sql.atPositions(positions).get(0).and(Condition.of(VISIBLE_OF_THOSE, boundsOf(range)));
+        AtomicLong bytesLeft = new AtomicLong(BatchMemory.BATCH_BYTES);
+        return stream(
+                columns,
+                version -> version,
+                version -> bytesLeft.addAndGet(-bytesOf(version)) >= 0,
+                condition.sql(),
+                condition.values());
     }
 
     /** The start of a range, with all its versions. */
@@ -159,12 +205,17 @@ final class Versions {
                 : new Stretch(range, found);
     }
 
-    /** See {@link io.fedcat.stores.RowStore#requireHeld}. */
-    void requireHeld(LaneRange range) throws SQLException {
+    /** See {@link io.fedcat.stores.RowStore#endAt}. */
+    long endAt(long revision) throws SQLException {
+        return (revision < state.keptRevision() ? state.oldestKept() : state.newestUpTo(revision)).end();
+    }
+
+    /** See {@link io.fedcat.stores.RowStore#requireHeld}. It counts only the rows of a part of the range. */
+    void requireHeld(LaneRange range, LaneRange part) throws SQLException {
         if (range.length() > 0) {
             state.requireRange(range);
-            for (long from = range.from(); from < range.to(); from += COUNTED_POSITIONS) {
-                requireVersions(range.onFrom(from).upTo(from + COUNTED_POSITIONS));
+            for (long from = part.from(); from < part.to(); from += COUNTED_POSITIONS) {
+                requireVersions(part.onFrom(from).upTo(from + COUNTED_POSITIONS));
             }
         } else if (range.revision() >= state.keptRevision()) {
             state.requireRevision(range.revision());
@@ -187,15 +238,23 @@ final class Versions {
         }
     }
 
-    /** The rows of a range whose fields have the {@code wanted} values. */
-    List<StoredRow> find(LaneRange range, Projection columns, Map<Field, Object> wanted) throws SQLException {
+    /** The rows of a range whose {@code key} fields have one of these lists of values, in order. */
+    List<StoredRow> find(LaneRange range, Projection columns, List<Field> key, List<List<Object>> wanted)
+            throws SQLException {
         state.requireRange(range);
-        List<Version> versions = visible(range, columns, wanted);
+        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
+        List<Version> versions = new ArrayList<>();
+        for (Condition some :
+                sql.among(key.stream().map(state.fields()::keyExpression).toList(), wanted)) {
+            Condition visible = some.and(Condition.of(VISIBLE_OF_THOSE, boundsOf(range)));
+            versions.addAll(sql.query(codec::decode, select(codec, visible.sql()), visible.values()));
+        }
         for (Version version : versions) {
             if (version.damage() != null) {
                 throw damaged(range, version.position(), version.damage());
             }
         }
+        versions.sort(Comparator.comparingLong(Version::position));
         return rows(versions);
     }
 
@@ -209,13 +268,13 @@ final class Versions {
         return damage;
     }
 
-    /** The versions with which a revision replaced earlier ones, without their rows. */
-    List<Version> replacements(long revision, Projection columns) throws SQLException {
-        return check(
-                columns,
-                "fedcat_since = ? AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until = ?)",
-                revision,
-                revision);
+    /** The versions that a revision wrote at some positions, without their rows. */
+    List<Version> writtenAt(List<Long> positions, long revision, Projection columns) throws SQLException {
+        List<Version> written = new ArrayList<>();
+        for (Condition some : sql.atPositions(positions)) {
+            written.addAll(check(columns, some.sql() + " AND fedcat_since = " + revision, some.values()));
+        }
+        return written;
     }
 
     /** See {@link io.fedcat.stores.RowStore#differences}. */
@@ -348,18 +407,6 @@ final class Versions {
         return deleted;
     }
 
-    private List<Version> visible(LaneRange range, Projection columns, Map<Field, Object> wanted) throws SQLException {
-        List<Object> parameters =
-                new ArrayList<>(List.of(range.from(), range.to(), range.revision(), range.revision()));
-        StringBuilder condition = new StringBuilder(VISIBLE);
-        wanted.forEach((field, value) -> {
-            condition.append(" AND ").append(state.fields().expression(field)).append(" = ?");
-            parameters.add(value);
-        });
-        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
-        return sql.query(codec::decode, query(codec, condition.toString()), parameters.toArray());
-    }
-
     /** Reads versions only to see whether they are damaged, and keeps none of their rows. */
     private List<Version> check(Projection columns, String condition, Object... parameters) throws SQLException {
         return stream(
@@ -380,16 +427,27 @@ final class Versions {
         RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
         int fetchRows = rowsInAFetch(columns, condition, parameters);
         return sql.queryWhile(
-                row -> keep.apply(codec.decode(row)), goesOnAfter, fetchRows, query(codec, condition), parameters);
+                row -> keep.apply(codec.decode(row)),
+                goesOnAfter,
+                fetchRows,
+                select(codec, condition) + " ORDER BY fedcat_position",
+                parameters);
     }
 
     /** A driver counts a fetch in rows, so the largest of them decides how many fit a page. */
     private int rowsInAFetch(Projection columns, String condition, Object... parameters) throws SQLException {
-        String lengths = IntStream.range(0, columns.size())
-                .mapToObj(i -> sql.dialect()
-                        .bytesOf(
-                                state.fields().expression(columns.fields().get(i)),
-                                columns.columns().get(i).type()))
+        String lengths = Stream.concat(
+                        Stream.of(
+                                sql.dialect().bytesOf("fedcat_value_checksums", ColumnType.of(ColumnType.Kind.BINARY))),
+                        IntStream.range(0, columns.size())
+                                .filter(i -> state.fields()
+                                        .hasColumn(columns.fields().get(i)))
+                                .mapToObj(i -> sql.dialect()
+                                        .bytesOf(
+                                                state.fields()
+                                                        .expression(
+                                                                columns.fields().get(i)),
+                                                columns.columns().get(i).type())))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" + "));
         long bytes = HeapSize.ofRow(Collections.nCopies(columns.size(), null));
@@ -413,9 +471,8 @@ final class Versions {
         return new Object[] {range.from(), range.to(), range.revision(), range.revision()};
     }
 
-    private static String query(RowCodec codec, String condition) {
-        return "SELECT %s FROM versions WHERE %s ORDER BY fedcat_position"
-                .formatted(String.join(", ", codec.expressions()), condition);
+    private static String select(RowCodec codec, String condition) {
+        return "SELECT %s FROM versions WHERE %s".formatted(String.join(", ", codec.expressions()), condition);
     }
 
     private static SortedMap<Long, String> damage(LaneRange range, List<Version> versions) {

@@ -186,6 +186,14 @@ class HostilePostgresLongIT extends SqlStoreContract {
     }
 
     @Test
+    void aColumnWhoseTypeChangesValuesFailsTheStaging() {
+        fill();
+        tamper("ALTER TABLE versions ALTER c2 TYPE char(12)");
+
+        assertRefused("did not give back the rows");
+    }
+
+    @Test
     void aRuleThatSwallowsTheRevisionFailsTheStagingAndNotTheReader() {
         List<Row> expected = fill();
         tamper("CREATE RULE swallow AS ON INSERT TO revisions DO INSTEAD NOTHING");

@@ -16,6 +16,7 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.jdbc.postgres.PostgresDialect;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,32 @@ abstract class SqlStoreContract extends RowStoreContract {
         assertThatExceptionOfType(MissingDataException.class)
                 .isThrownBy(() -> open().requireHeld(SHOWN))
                 .withMessageContaining("damaged, or was changed by another program");
+    }
+
+    @Test
+    void spotChecksReachEveryRowInTurnAndStayAtDamage() throws SQLException, IOException {
+        fill();
+        tamper("DELETE FROM versions WHERE fedcat_position = 0");
+        RowStore store = open();
+
+        store.spotCheck(SHOWN, 2);
+        store.spotCheck(SHOWN, 2);
+
+        for (int again = 0; again < 2; again++) {
+            assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> store.spotCheck(SHOWN, 2));
+        }
+    }
+
+    @Test
+    void ofShortRangesThatAreReadTogetherOnlyTheDamagedOneFails() throws SQLException, IOException {
+        List<Row> sound = fill();
+        tamper("DELETE FROM versions WHERE fedcat_position = 4");
+        Function<LaneRange, BatchReader> together =
+                open().prefetch(List.of(SHOWN.upTo(2), SHOWN.onFrom(3)), events().all());
+
+        assertThat(together.apply(SHOWN.upTo(2)).rows().toList()).isEqualTo(sound.subList(0, 2));
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> together.apply(SHOWN.onFrom(3)).rows().toList());
     }
 
     @Test

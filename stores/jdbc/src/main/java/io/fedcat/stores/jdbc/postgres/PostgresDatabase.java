@@ -121,7 +121,7 @@ public final class PostgresDatabase implements Database {
                 lane,
                 connection -> number(
                         connection,
-                        "SELECT avg(pg_column_size(oldest.*))::bigint FROM (TABLE versions LIMIT 20) oldest"));
+                        "SELECT avg(pg_column_size(newest.*))::bigint FROM (TABLE versions ORDER BY fedcat_position DESC LIMIT 20) newest"));
         return rowBytes * deletion.getAsLong();
     }
 

@@ -2,9 +2,15 @@ package io.fedcat.stores.jdbc.postgres;
 
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.jdbc.sql.Kind;
+import io.fedcat.stores.jdbc.sql.RowSink;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
@@ -26,13 +32,57 @@ public final class PostgresDialect implements Dialect {
                     "expected a field of at most %d bytes; found %s. Remap it".formatted(MAX_NAME_BYTES, quotedName));
         }
         return quotedName
-                + switch (type.kind()) {
-                    case INT, LONG -> " BIGINT";
-                    case FLOAT, DOUBLE -> " DOUBLE PRECISION";
+                + switch (Kind.of(type)) {
+                    case WHOLE, SHORT_WHOLE -> " BIGINT";
+                    case REAL -> " DOUBLE PRECISION";
                     case BINARY -> " BYTEA";
                     // Other collations change with the operating system, and an index on them then misses rows.
-                    case BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID -> " TEXT COLLATE \"C\"";
+                    case TEXT -> " TEXT COLLATE \"C\"";
                 };
+    }
+
+    /** A row has 8,160 bytes, less its header, its nulls and fedcat's own columns. */
+    @Override
+    public long mostBytesInRow() {
+        return 7700;
+    }
+
+    /** A subquery hides each array from the planner, which would weigh its elements one by one and might then read the whole lane. */
+    @Override
+    public Condition among(List<String> expressions, List<List<Object>> values) {
+        List<String> arrays = new ArrayList<>();
+        List<Object> parameters = new ArrayList<>();
+        for (int i = 0; i < expressions.size(); i++) {
+            int place = i;
+            List<Object> own = values.stream().map(each -> each.get(place)).toList();
+            String type;
+            if (own.get(0) instanceof String) {
+                type = "text";
+                parameters.add(own.stream().map(text -> escape((String) text)).toArray(String[]::new));
+            } else if (own.get(0) instanceof byte[]) {
+                type = "bytea";
+                parameters.add(own.toArray(byte[][]::new));
+            } else if (own.get(0) instanceof Double) {
+                type = "float8";
+                parameters.add(own.stream().mapToDouble(real -> (Double) real).toArray());
+            } else {
+                type = "bigint";
+                parameters.add(own.stream()
+                        .mapToLong(whole -> ((Number) whole).longValue())
+                        .toArray());
+            }
+            arrays.add("(SELECT ?::%1$s[])::%1$s[]".formatted(type));
+        }
+        return new Condition(
+                (arrays.size() == 1 ? "%s = ANY (%s)" : "(%s) IN (SELECT * FROM unnest(%s))")
+                        .formatted(String.join(", ", expressions), String.join(", ", arrays)),
+                parameters);
+    }
+
+    @Override
+    public Optional<RowSink> bulk(Connection connection, String table, List<String> quotedColumns, List<Kind> kinds)
+            throws SQLException {
+        return BinaryCopy.into(connection, table, quotedColumns, kinds);
     }
 
     @Override
@@ -64,7 +114,11 @@ public final class PostgresDialect implements Dialect {
 
     @Override
     public Object encode(Object value) {
-        return value instanceof String text ? text.replace("\1", "\1\3").replace("\0", "\1\2") : value;
+        return value instanceof String text ? escape(text) : value;
+    }
+
+    static String escape(String text) {
+        return text.replace("\1", "\1\3").replace("\0", "\1\2");
     }
 
     @Override

@@ -49,13 +49,15 @@ final class Sessions implements AutoCloseable {
     /**
      * Sets everything that a transaction depends on, whatever the server, the database or the role has. Nothing is left to
      * the session, since a pooler may give each transaction another one. Dates and times are kept as text, so their
-     * settings do not matter. With {@code row_security} off, a policy that would hide rows is an error.
+     * settings do not matter. With {@code row_security} off, a policy that would hide rows is an error. Every statement is
+     * written for an index, and the statistics of a table that fills and empties within minutes would talk the planner out of it.
      */
     private static final String BEGIN = """
             SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL lock_timeout = '2s';
             SET LOCAL search_path = "%1$s", pg_temp; SET LOCAL application_name = '%1$s';
             SET LOCAL synchronous_commit = on; SET LOCAL row_security = off; SET LOCAL client_min_messages = warning;
-            SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8'""";
+            SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8';
+            SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0""";
 
     private static final String EVICT = """
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity

@@ -1,7 +1,9 @@
 package io.fedcat.stores.jdbc.sql;
 
 import io.fedcat.model.schema.ScalarType;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 
 /** What differs between databases. All of them hold four kinds of value: whole numbers, doubles, text and bytes. */
@@ -24,6 +26,20 @@ public interface Dialect {
     /** Whether a statement failed because of the size of one of its rows, or of that row's key. */
     default boolean isTooLarge(SQLException failure) {
         return false;
+    }
+
+    /** How many bytes of values that it cannot shorten a row may have. */
+    default long mostBytesInRow() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Tests whether some expressions have one of these lists of values, in a way that uses their index whatever the statistics say. */
+    Condition among(List<String> expressions, List<List<Object>> values);
+
+    /** A quicker way than {@code INSERT} to add rows to a table, if there is one. */
+    default Optional<RowSink> bulk(Connection connection, String table, List<String> quotedColumns, List<Kind> kinds)
+            throws SQLException {
+        return Optional.empty();
     }
 
     /** A query that gives a row if the lane has the SQL table that its one parameter names. */

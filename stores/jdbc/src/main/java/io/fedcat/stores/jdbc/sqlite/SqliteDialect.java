@@ -1,7 +1,10 @@
 package io.fedcat.stores.jdbc.sqlite;
 
 import io.fedcat.model.schema.ScalarType;
+import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 
 /** SQLite's ways. */
@@ -27,12 +30,23 @@ public final class SqliteDialect implements Dialect {
         return "0";
     }
 
-    /** SQLite would make NaN null. Its text fits a column just as well, so there is nothing to decode. */
     @Override
     public Optional<String> bytesOf(String expression, ScalarType type) {
         return Optional.empty();
     }
 
+    @Override
+    public Condition among(List<String> expressions, List<List<Object>> values) {
+        String one = "(" + String.join(", ", Collections.nCopies(expressions.size(), "?")) + ")";
+        return new Condition(
+                "(%s) IN (SELECT * FROM (VALUES %s))"
+                        .formatted(
+                                String.join(", ", expressions),
+                                String.join(", ", Collections.nCopies(values.size(), one))),
+                values.stream().flatMap(List::stream).toList());
+    }
+
+    /** SQLite would make NaN null. Its text fits a column just as well, so there is nothing to decode. */
     @Override
     public Object encode(Object value) {
         return value instanceof Double number && number.isNaN() ? "NaN" : value;
