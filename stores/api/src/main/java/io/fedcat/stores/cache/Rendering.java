@@ -84,12 +84,14 @@ final class Rendering {
         Source source = cover.source();
         ChunkSchema schema = ChunkSchema.of(table, source, home);
         Set<String> damaged = ConcurrentHashMap.newKeySet();
-        Executor writers = stores.executor(purpose == Purpose.UPKEEP ? MERGERS : WRITERS);
+        Executor shared = purpose == Purpose.UPKEEP ? MERGERS : WRITERS;
         List<CompletableFuture<Optional<Written>>> started = new ArrayList<>();
         AtomicBoolean failed = new AtomicBoolean();
         // The executor takes a job only when it has a thread for it, so few are started after one has failed.
         while (jobs.hasNext() && started.size() < maxJobs && !failed.get()) {
             RenderPlan.Job job = jobs.next();
+            // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's spread.
+            Executor writers = jobs.hasNext() ? shared : stores.executor(shared);
             started.add(CompletableFuture.supplyAsync(() -> write(source, job, damaged), writers)
                     .whenComplete((written, failure) -> failed.compareAndSet(false, failure != null)));
         }
