@@ -12,6 +12,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Pace;
 import io.fedcat.workers.move.Route;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,7 +188,7 @@ class TopicChangesLongIT extends OnALog {
 
         try (FedcatClient client = connect();
                 Stores stores = new Stores();
-                Mover mover = Mover.paced(WorkerContext.of(client, stores, id, "mover"), hourly)) {
+                Mover mover = Mover.paced(WorkerContext.of(client, stores, id, "mover"), hourly, new Pace(hourly))) {
             for (int from : List.of(0, 10)) {
                 produce(from, from + 10);
                 run("publisher @ --once").text();

@@ -24,7 +24,7 @@ public abstract class Worker implements AutoCloseable {
     public abstract boolean round();
 
     /** How long to wait after a round that left nothing to do. */
-    public final Duration pause() {
+    public Duration pause() {
         return pause;
     }
 

@@ -24,30 +24,42 @@ public record WorkerContext(
         String name,
         Listener listener,
         Duration claimTtl,
-        Duration patience) {
+        Duration patience,
+        Segmenting segmenting) {
 
     public static final Duration DEFAULT_CLAIM_TTL = Duration.ofSeconds(10);
 
     /** With events logged, claims of ten seconds and a minute's patience. */
     public static WorkerContext of(FedcatClient client, Stores stores, TableName table, String name) {
         return new WorkerContext(
-                client, stores, table, name, Listener.logging(), DEFAULT_CLAIM_TTL, Duration.ofMinutes(1));
+                client,
+                stores,
+                table,
+                name,
+                Listener.logging(),
+                DEFAULT_CLAIM_TTL,
+                Duration.ofMinutes(1),
+                Segmenting.ofThisProcess());
     }
 
     public WorkerContext withName(String newName) {
-        return new WorkerContext(client, stores, table, newName, listener, claimTtl, patience);
+        return new WorkerContext(client, stores, table, newName, listener, claimTtl, patience, segmenting);
     }
 
     public WorkerContext withListener(Listener newListener) {
-        return new WorkerContext(client, stores, table, name, newListener, claimTtl, patience);
+        return new WorkerContext(client, stores, table, name, newListener, claimTtl, patience, segmenting);
     }
 
     public WorkerContext withClaimTtl(Duration newClaimTtl) {
-        return new WorkerContext(client, stores, table, name, listener, newClaimTtl, patience);
+        return new WorkerContext(client, stores, table, name, listener, newClaimTtl, patience, segmenting);
     }
 
     public WorkerContext withPatience(Duration newPatience) {
-        return new WorkerContext(client, stores, table, name, listener, claimTtl, newPatience);
+        return new WorkerContext(client, stores, table, name, listener, claimTtl, newPatience, segmenting);
+    }
+
+    public WorkerContext withSegmenting(Segmenting newSegmenting) {
+        return new WorkerContext(client, stores, table, name, listener, claimTtl, patience, newSegmenting);
     }
 
     /** Reports a step that was taken under no claim. */

@@ -5,6 +5,7 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
@@ -33,6 +34,13 @@ public interface FileStore extends Store {
     default Optional<Manifest> write(long token, Projection columns, RowReader rows) {
         return write(token, columns, BatchReader.of(columns, rows));
     }
+
+    /**
+     * As {@link #write}, for all the rows of some files of this store's {@linkplain #cache cache}, which are copied in their order.
+     *
+     * @throws io.fedcat.stores.cache.DamagedCacheException if one of them is gone or damaged
+     */
+    Optional<Manifest> writeCached(long token, Projection columns, List<CachedFile> files);
 
     /**
      * Lists the files within the bounds, lazily, and always in the same order. Close the stream.

@@ -40,6 +40,11 @@ public interface LaneStore extends Store {
      */
     long positionAt(LaneRange range, Instant time);
 
+    /** {@link #positionAt} for ranges of different lanes, which a remote store may be able to ask about in one request. */
+    default long[] positionsAt(List<LaneRange> ranges, Instant time) {
+        return ranges.stream().mapToLong(range -> positionAt(range, time)).toArray();
+    }
+
     /** The age at which a row must move whatever the policy says, if the store deletes rows by itself. */
     default Optional<Duration> longestStay() {
         return Optional.empty();

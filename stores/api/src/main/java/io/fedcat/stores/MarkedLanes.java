@@ -34,6 +34,11 @@ record MarkedLanes(LogStore log, Tenancy tenancy, LaneBounds published) implemen
     }
 
     @Override
+    public long[] positionsAt(List<LaneRange> ranges, Instant time) {
+        return log.positionsAt(ranges, time);
+    }
+
+    @Override
     public Optional<Duration> longestStay() {
         return log.longestStay();
     }

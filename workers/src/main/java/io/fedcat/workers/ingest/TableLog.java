@@ -16,6 +16,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Stamp;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Joining;
 import io.fedcat.workers.publish.Publisher;
@@ -83,7 +84,8 @@ final class TableLog {
         Patience patience = new Patience(context.patience());
         Map<Integer, Long> awaited = new HashMap<>(ends);
         String why = "the holder of its write claim does not publish them, or another producer has a transaction open";
-        try (Publisher publisher = new Publisher(context, source, Publisher.DEFAULT_EVERY)) {
+        try (Publisher publisher =
+                new Publisher(context.withSegmenting(Segmenting.NEVER), source, Publisher.DEFAULT_EVERY)) {
             do {
                 publisher.round();
                 Table table = catalog.table();

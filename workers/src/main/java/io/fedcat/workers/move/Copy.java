@@ -91,6 +91,13 @@ final class Copy {
         return taken;
     }
 
+    /** Counts all that was planned as copied, since the plan's cached files have taken the place of reading it. */
+    void takeFromCache(CachedPlan plan) {
+        copied.addAll(planned);
+        rows = plan.rows();
+        turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
+    }
+
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */
     void abandonAt(Origin row, String reason) {
         MisfitException misfit = columns.misfit(row.lane(), row.position(), reason);

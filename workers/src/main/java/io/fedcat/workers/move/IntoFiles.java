@@ -17,6 +17,7 @@ import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** Streams rows into new files, which one manifest lists. */
 final class IntoFiles implements Target {
@@ -42,13 +43,27 @@ final class IntoFiles implements Target {
 
     @Override
     public Optional<Problem> receive(Turn turn, Copy copy) {
+        return receive(turn, copy, (files, columns) -> {
+            try (BatchReader rows = BatchReader.concat(copy.planned(), copy::read)) {
+                return files.write(turn.token(), columns, rows);
+            }
+        });
+    }
+
+    /** As {@link #receive(Turn, Copy)}, but the rows come from the cached files of a plan. */
+    Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
+        return receive(turn, copy, (files, columns) -> {
+            copy.takeFromCache(plan);
+            return files.writeCached(turn.token(), columns, plan.files());
+        });
+    }
+
+    private Optional<Problem> receive(
+            Turn turn, Copy copy, BiFunction<FileStore, Projection, Optional<Manifest>> write) {
         Source source = copy.table().source(name);
         FileStore files = context.stores().files(copy.table(), source);
         requireSameStore(copy.table(), turn.token());
-        Optional<Manifest> written;
-        try (BatchReader rows = BatchReader.concat(copy.planned(), copy::read)) {
-            written = files.write(turn.token(), Projection.all(copy.table(), source), rows);
-        }
+        Optional<Manifest> written = write.apply(files, Projection.all(copy.table(), source));
         // A copy takes a while, and the volume may have gone or come back meanwhile. A fold may have replaced the files
         // of
         // the copy's cut too, so this takes a new one. If the store was relocated or detached, the commit is refused

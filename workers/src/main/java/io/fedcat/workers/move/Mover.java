@@ -11,6 +11,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -22,11 +24,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
  * moving, hands it off and releases it. So work spreads over however many movers are alive, in proportion to their
  * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
+ *
+ * <p>If a log's rows are in the cache, whose files each have many lanes, one hand-off takes all lanes, by a {@link CachedPlan}.
  */
 public final class Mover extends Worker {
 
@@ -43,6 +48,8 @@ public final class Mover extends Worker {
     private final InstantSource clock;
     private final StoppedLanes stoppedLanes = new StoppedLanes();
     private final Schedule schedule;
+    private final @Nullable Pace pace;
+    private final MovableFiles movable;
     private Optional<String> stopped = Optional.empty();
     private Optional<String> retentionRisk = Optional.empty();
     private boolean cutShort;
@@ -54,23 +61,22 @@ public final class Mover extends Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
-        this(context, route, clock, false);
+        this(context, route, clock, null);
     }
 
-    private Mover(WorkerContext context, Route route, InstantSource clock, boolean paced) {
+    private Mover(WorkerContext context, Route route, InstantSource clock, @Nullable Pace pace) {
         super(context, pauseFor(route));
         this.catalog = new TableClient(context);
         this.route = route;
         this.clock = clock;
-        this.schedule = new Schedule(route, context.stores(), clock, paced, stoppedLanes);
+        this.schedule = new Schedule(route, context.stores(), clock, pace, stoppedLanes);
+        this.pace = pace;
+        this.movable = new MovableFiles(context, route);
     }
 
-    /**
-     * A mover for a process that runs thousands. Its first interval has a random length, so that tables which begin together do
-     * not fall due together ever after. Once it has cleared a block, it does not ask the store about that block for an interval.
-     */
-    public static Mover paced(WorkerContext context, Route route) {
-        return new Mover(context, route, InstantSource.system(), true);
+    /** A mover for a process that runs thousands. Those of one route share their pace. */
+    public static Mover paced(WorkerContext context, Route route, Pace pace) {
+        return new Mover(context, route, InstantSource.system(), pace);
     }
 
     @Override
@@ -79,7 +85,7 @@ public final class Mover extends Worker {
         Target target = Target.of(context, table, route);
         stopped = stoppedLanes.advice(table, table.source(route.from()));
         stoppedLanes.wakeRested();
-        Optional<LaneSet> block = freeAndDue(table);
+        Optional<LaneSet> block = pace != null && pace.isIdle() ? Optional.empty() : freeAndDue(table, target);
         if (block.isEmpty()) {
             checkIdleLog(table);
             return false;
@@ -122,42 +128,66 @@ public final class Mover extends Worker {
         return Duration.ofMillis(Math.max(SHORTEST_PAUSE_MS, Math.min(ms, LONGEST_PAUSE_MS)));
     }
 
-    private Optional<LaneSet> freeAndDue(Table table) {
-        List<LaneSet> blocks = schedule.blocks(table);
+    private Optional<LaneSet> freeAndDue(Table table, Target target) {
+        List<LaneSet> due = schedule.due(table, schedule.blocks(table));
         // Most rounds find nothing due, and then need not ask the catalog for the claims.
-        List<LaneSet> fromFirstDue = blocks.stream()
-                .dropWhile(block -> !schedule.isDue(table, block))
-                .toList();
-        if (fromFirstDue.isEmpty()) {
-            return Optional.empty();
+        Optional<LaneSet> free = due.isEmpty() ? Optional.empty() : free(table, due, target);
+        if (free.isEmpty() && pace != null) {
+            pace.noteIdle(pause().multipliedBy(9).dividedBy(10));
         }
+        return free;
+    }
+
+    private Optional<LaneSet> free(Table table, List<LaneSet> due, Target target) {
         LaneSet held = new LaneSet(catalog.claims(route.from(), ClaimKind.MOVE).stream()
                 .map(Claim::lanes)
                 .flatMap(lanes -> lanes.runs().stream())
                 .toList());
-        return fromFirstDue.stream()
-                .filter(block -> block.stream().noneMatch(held::contains) && schedule.isDue(table, block))
+        Optional<LaneSet> block = due.stream()
+                .filter(lanes -> lanes.stream().noneMatch(held::contains))
                 .findFirst();
+        if (block.isEmpty() || cachedPlan(table, target).isEmpty()) {
+            return block;
+        }
+        return held.isEmpty() ? Optional.of(allLanes(table)) : Optional.empty();
+    }
+
+    private LaneSet allLanes(Table table) {
+        return LaneSet.first(table.source(route.from()).lanes().count());
+    }
+
+    /** Empty if the cache has nothing, or lacks so many of the oldest rows that movers should share them by blocks. */
+    private Optional<CachedPlan> cachedPlan(Table table, Target target) {
+        List<Cover.Piece> files = movable.in(table);
+        return files.isEmpty()
+                ? Optional.empty()
+                : Optional.of(CachedPlan.of(schedule.old(table, allLanes(table)), files))
+                        .filter(plan -> !plan.files().isEmpty() || positions(plan.ranges()) <= target.mostPositions());
     }
 
     /** Gives the refusal, if any. */
     private Optional<Problem> move(Turn turn, Target target) {
         Table table = turn.table();
-        // Another mover may have finished this block since it was picked.
-        if (!schedule.isDue(table, turn.lanes())) {
+        List<LaneSet> blocks = schedule.blocks(table).stream()
+                .filter(block -> block.stream().allMatch(turn.lanes()::contains))
+                .toList();
+        // Another mover may have finished these lanes since they were picked.
+        if (schedule.due(table, blocks.isEmpty() ? List.of(turn.lanes()) : blocks)
+                .isEmpty()) {
             return Optional.empty();
+        }
+        Optional<CachedPlan> plan = turn.lanes().equals(allLanes(table)) ? cachedPlan(table, target) : Optional.empty();
+        if (plan.isPresent() && target instanceof IntoFiles files) {
+            return handOff(turn, table, plan.get(), files);
         }
         Instant began = clock.instant();
         long limit = leavesRowStore(table) ? MAX_SEALED : target.mostPositions();
-        List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), limit);
+        List<LaneRange> ranges = Schedule.limited(schedule.old(table, turn.lanes()), limit);
         boolean retries = ranges.stream().anyMatch(range -> stoppedLanes.isRetry(table, range));
         Optional<Problem> refusal =
                 leavesRowStore(table) ? sealAndHandOff(turn, ranges, target) : handOff(turn, table, ranges, target);
-        if (refusal.isEmpty()
-                && !cutShort
-                && !retries
-                && ranges.stream().mapToLong(LaneRange::length).sum() < limit) {
-            schedule.noteCleared(turn.lanes(), began);
+        if (refusal.isEmpty() && !cutShort && !retries && positions(ranges) < limit) {
+            blocks.forEach(block -> schedule.noteCleared(block, began));
         }
         return refusal;
     }
@@ -178,17 +208,41 @@ public final class Mover extends Worker {
         });
     }
 
+    private Optional<Problem> handOff(Turn turn, Table table, CachedPlan plan, IntoFiles target) {
+        schedule.noteMoved(table);
+        if (plan.files().isEmpty()) {
+            return handOff(turn, table, plan.ranges(), target);
+        }
+        // A mover that read the records would notice a log that has been replaced, truncated or trimmed.
+        Source log = table.source(route.from());
+        context.stores().log(table, log).check(log.lanes());
+        try {
+            return target.receive(turn, copy(turn, table, plan.ranges()), plan);
+        } catch (DamagedCacheException file) {
+            movable.avoid(file);
+            return Optional.empty();
+        }
+    }
+
     private Optional<Problem> handOff(Turn turn, Table table, List<LaneRange> ranges, Target target) {
+        Copy copy = copy(turn, table, ranges);
+        Optional<Problem> refusal = target.receive(turn, copy);
+        cutShort = copy.wasCutShort();
+        return refusal;
+    }
+
+    private Copy copy(Turn turn, Table table, List<LaneRange> ranges) {
         Source source = table.source(route.from());
         LaneStore store = context.stores().lanes(table, source);
-        Copy copy = new Copy(turn, table, source, store, ranges, (at, why) -> {
+        return new Copy(turn, table, source, store, ranges, (at, why) -> {
             if (stoppedLanes.add(table, at, why)) {
                 turn.report(Step.LANE_STOPPED, 0, String.valueOf(why.getMessage()), why);
             }
         });
-        Optional<Problem> refusal = target.receive(turn, copy);
-        cutShort = copy.wasCutShort();
-        return refusal;
+    }
+
+    private static long positions(List<LaneRange> ranges) {
+        return ranges.stream().mapToLong(LaneRange::length).sum();
     }
 
     private List<LaneRange> atRevisionsOf(Table table, List<LaneRange> ranges) {

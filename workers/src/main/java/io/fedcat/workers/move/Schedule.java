@@ -5,18 +5,20 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says what is to be moved. A block of lanes is due once it holds a row that has outstayed the route's age by a whole
@@ -28,22 +30,11 @@ final class Schedule {
     private final InstantSource clock;
     private final StoppedLanes stopped;
 
-    /** See {@link Mover#paced}. */
-    private final boolean paced;
+    private final @Nullable Pace pace;
 
-    /** Takes the place of the route's interval until a block has been cleared once. */
-    private final Duration firstInterval;
-
-    /** When a paced mover began the last hand-off that took all of a block's old rows. */
-    private final Map<LaneSet, Instant> clearedAt = new HashMap<>();
-
-    Schedule(Route route, Stores stores, InstantSource clock, boolean paced, StoppedLanes stopped) {
+    Schedule(Route route, Stores stores, InstantSource clock, @Nullable Pace pace, StoppedLanes stopped) {
         this.stopped = stopped;
-        this.paced = paced;
-        this.firstInterval = paced
-                ? Duration.ofMillis(
-                        ThreadLocalRandom.current().nextLong(route.every().toMillis() + 1))
-                : route.every();
+        this.pace = pace;
         this.clock = clock;
         this.route = route;
         this.stores = stores;
@@ -62,21 +53,33 @@ final class Schedule {
         return blocks;
     }
 
-    boolean isDue(Table table, LaneSet block) {
+    /** Those of some blocks that are due, in their order. The store is asked about all of them at once. */
+    List<LaneSet> due(Table table, List<LaneSet> blocks) {
         Instant now = clock.instant();
-        Instant cleared = clearedAt.get(block);
-        if (cleared != null && mayRest(table, Duration.between(cleared, now).abs())) {
-            return false;
-        }
-        return before(table, block, now.minus(route.leave()).minus(cleared == null ? firstInterval : route.every()))
-                .findAny()
-                .isPresent();
+        Map<Duration, List<LaneSet>> byInterval = blocks.stream()
+                .filter(block -> !rests(table, block, now))
+                .collect(Collectors.groupingBy(
+                        block -> pace == null ? route.every() : pace.intervalOf(block),
+                        TreeMap::new,
+                        Collectors.toList()));
+        BitSet overdue = new BitSet();
+        byInterval.forEach((interval, some) -> before(
+                        table,
+                        some.stream().flatMapToInt(LaneSet::stream),
+                        now.minus(route.leave()).minus(interval))
+                .forEach(range -> overdue.set(range.lane())));
+        return blocks.stream()
+                .filter(block -> block.stream().anyMatch(overdue::get))
+                .toList();
     }
 
-    /** The ranges of a block that are old enough to move, of about {@code mostPositions} in all at most. */
-    List<LaneRange> ranges(Table table, LaneSet block, long mostPositions) {
-        List<LaneRange> old =
-                before(table, block, clock.instant().minus(route.leave())).toList();
+    /** The ranges of some lanes that are old enough to move. */
+    List<LaneRange> old(Table table, LaneSet lanes) {
+        return before(table, lanes.stream(), clock.instant().minus(route.leave()));
+    }
+
+    /** About {@code mostPositions} of some ranges at most. */
+    static List<LaneRange> limited(List<LaneRange> old, long mostPositions) {
         long positions = old.stream().mapToLong(LaneRange::length).sum();
         if (positions <= mostPositions) {
             return old;
@@ -90,28 +93,43 @@ final class Schedule {
 
     /** Notes that all of a block's rows that were old enough at this time have moved. */
     void noteCleared(LaneSet block, Instant time) {
-        if (paced) {
-            clearedAt.put(block, time);
+        if (pace != null) {
+            pace.noteCleared(block, time);
+        }
+    }
+
+    /** Notes that the old rows of all lanes have moved, but for those that share a cached file with young ones. */
+    void noteMoved(Table table) {
+        if (pace != null) {
+            blocks(table).forEach(pace::noteMoved);
         }
     }
 
     /** Whether no row that came after a block was cleared can be due yet, by the policy or by the store's own retention. */
-    private boolean mayRest(Table table, Duration rested) {
-        return rested.compareTo(route.every()) < 0
-                && stores.lanes(table, table.source(route.from()))
+    private boolean rests(Table table, LaneSet block, Instant now) {
+        return Optional.ofNullable(pace)
+                .flatMap(paced -> paced.clearedAt(block))
+                .map(cleared -> Duration.between(cleared, now).abs())
+                .filter(rested -> rested.compareTo(route.every()) < 0)
+                .filter(rested -> stores.lanes(table, table.source(route.from()))
                         .longestStay()
                         .map(stay -> rested.compareTo(stay) < 0)
-                        .orElse(true);
+                        .orElse(true))
+                .isPresent();
     }
 
-    private Stream<LaneRange> before(Table table, LaneSet block, Instant time) {
+    private List<LaneRange> before(Table table, IntStream lanes, Instant time) {
         Source source = table.source(route.from());
-        LaneStore store = stores.lanes(table, source);
-        return block.stream()
-                .mapToObj(lane -> LaneRange.shownBy(source, lane))
-                .map(range -> stopped.limit(table, range))
+        List<LaneRange> shown = lanes.mapToObj(lane -> stopped.limit(table, LaneRange.shownBy(source, lane)))
                 .filter(range -> range.length() > 0)
-                .map(range -> range.upTo(store.positionAt(range, time)))
-                .filter(range -> range.length() > 0);
+                .toList();
+        if (shown.isEmpty()) {
+            return shown;
+        }
+        long[] young = stores.lanes(table, source).positionsAt(shown, time);
+        return IntStream.range(0, young.length)
+                .mapToObj(i -> shown.get(i).upTo(young[i]))
+                .filter(range -> range.length() > 0)
+                .toList();
     }
 }

@@ -12,6 +12,7 @@ import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.inspect.Inspector;
 import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Pace;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.render.Renderer;
@@ -106,12 +107,13 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
         // A hand-off begins a tenth of the interval early, so that it has ended when the interval is over.
         Duration interval = move.every().duration().multipliedBy(9).dividedBy(10);
         Route route = new Route(source.name(), move.to(), move.leave().duration(), interval, lanesPerHandOff);
+        Pace pace = new Pace(route);
         return IntStream.rangeClosed(1, count)
                 .mapToObj(number -> new JobPlan(
                         "mover of '" + source.name() + "'" + (number == 1 ? "" : " #" + number),
                         JobKind.MOVE,
                         List.of(route, locations),
-                        context -> Mover.paced(context, route)))
+                        context -> Mover.paced(context, route, pace)))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -13,6 +14,10 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
+import io.fedcat.stores.cache.Block;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -26,19 +31,35 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes what producers have appended to a log visible, all lanes in one commit. It writes to no store, so it can keep
+ * Makes what producers have appended to a log visible, all lanes in one commit. No cut names a file of its, so it can keep
  * its claim from round to round. A second publisher stands by until that claim ends. It gives the table a lane for
  * each partition that the log gains.
+ *
+ * <p>While the log is busy, it first decodes the new records and writes them to the cache, as {@link Segments}.
  */
 public final class Publisher extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
 
     private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
 
+    /** A log stays busy for so long after its last large round, and is checked as a whole this often meanwhile. */
+    private static final Duration BUSY_FOR = Duration.ofSeconds(2);
+
+    /** A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for seconds. */
+    private static final long MOST_DECODED = 4_000_000;
+
+    private static final long MOST_BYTES = 128 << 20;
+
     private final TableClient catalog;
     private final String source;
     private @Nullable Turn turn;
+    private @Nullable Segments segments;
     private boolean joined;
+    private boolean busy;
+    private boolean behind;
+    private long largeAtNanos;
+    private long checkedAtNanos;
+    private long beganAtNanos;
 
     private enum Result {
         PUBLISHED,
@@ -55,6 +76,7 @@ public final class Publisher extends Worker {
     @Override
     public boolean round() {
         Result result = Result.REFUSED;
+        beganAtNanos = System.nanoTime();
         try {
             if (turn == null && catalog.claims(source, ClaimKind.WRITE).isEmpty()) {
                 turn = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE)
@@ -75,11 +97,19 @@ public final class Publisher extends Worker {
         }
     }
 
+    /** Rounds with segments come less often, for larger and fewer files. */
+    @Override
+    public Duration pause() {
+        Duration left = super.pause().multipliedBy(5).dividedBy(2).minusNanos(System.nanoTime() - beganAtNanos);
+        return !busy ? super.pause() : behind || left.isNegative() ? Duration.ZERO : left;
+    }
+
     @Override
     public void close() {
         Turn ending = turn;
         turn = null;
         joined = false;
+        busy = false;
         if (ending != null) {
             ending.close();
         }
@@ -96,6 +126,16 @@ public final class Publisher extends Worker {
             joined = true;
         }
         LogStore store = context.stores().log(table, log);
+        Block block = new Block(source, 0, published.size() - 1);
+        if (firstRound || segments == null) {
+            segments = new Segments(context, block);
+        }
+        long now = System.nanoTime();
+        busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && hasHome(table) && segments.areWorthTrying();
+        if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
+            return publishWithSegments(turn, table, block, segments) ? Result.PUBLISHED : Result.REFUSED;
+        }
+        checkedAtNanos = now;
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
         LaneVector durable = ends.end();
         // A log that others published without an identity gets one from an empty range.
@@ -111,7 +151,17 @@ public final class Publisher extends Worker {
                         durable.get(lane),
                         ends.revision().get(lane)))
                 .toList();
-        boolean saved = ranges.isEmpty() || commit(turn, table, ranges, ends.identity());
+        long records = positions(ranges);
+        busy = records <= MOST_DECODED
+                && (busy
+                        || (context.segmenting().writes(records)
+                                && log.lanes().identity() != null
+                                && hasHome(table)
+                                && segments.areWorthTrying()
+                                && turn.level().has(FormatLevel.LEVEL_12)));
+        boolean saved = busy
+                ? publishWithSegments(turn, table, block, segments)
+                : ranges.isEmpty() || commit(turn, table, ranges, ends.identity());
         if (durable.size() == published.size()) {
             return saved ? Result.PUBLISHED : Result.REFUSED;
         }
@@ -122,8 +172,41 @@ public final class Publisher extends Worker {
         return isSaved(turn.commit(List.of(more), 0, added + " new lanes")) ? Result.LANES_ADDED : Result.REFUSED;
     }
 
+    private boolean publishWithSegments(Turn turn, Table table, Block block, Segments files) {
+        Source log = table.source(source);
+        LogTail tail;
+        Runnable onPublished = () -> {};
+        try (BatchMemory records = BatchMemory.takeShare(MOST_BYTES)) {
+            tail = context.stores()
+                    .log(table, log)
+                    .tail(log.lanes(), block.lanes().boxed().toList(), records.bytes());
+            behind = false;
+            if (positions(tail.grown()) > 0) {
+                Segments.Round round = files.write(table, tail, BatchMemory.takeShare(records.bytes()));
+                onPublished = round.onPublished();
+                behind = round.bytes() >= records.bytes() / 3;
+            }
+        }
+        if (context.segmenting().writes(positions(tail.grown()))) {
+            largeAtNanos = System.nanoTime();
+        }
+        boolean saved = tail.grown().isEmpty() || commit(turn, table, tail.grown(), tail.identity());
+        if (saved) {
+            onPublished.run();
+        }
+        return saved;
+    }
+
+    private static boolean hasHome(Table table) {
+        return TableCache.homeOf(table).isPresent();
+    }
+
+    private static long positions(List<LaneRange> ranges) {
+        return ranges.stream().mapToLong(LaneRange::length).sum();
+    }
+
     private boolean commit(Turn turn, Table table, List<LaneRange> ranges, @Nullable String identity) {
-        long records = ranges.stream().mapToLong(LaneRange::length).sum();
+        long records = positions(ranges);
         String what = records + " positions";
         turn.report(Step.STAGED, records, what);
         Publish publish =

@@ -277,7 +277,7 @@ class CacheIT {
         AtomicLong now = new AtomicLong();
         TableCache cache = new TableCache(CATALOG.stores(), () -> {
             if (now.get() == 0 && !directory.listFiles().isEmpty()) {
-                directory.listFiles().keySet().forEach(directory::deleteFile);
+                directory.deleteFiles(directory.listFiles().keySet());
                 now.set(Duration.ofHours(1).toNanos());
             }
             return now.get();

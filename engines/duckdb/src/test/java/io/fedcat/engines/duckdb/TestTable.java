@@ -24,6 +24,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
@@ -105,7 +106,7 @@ final class TestTable {
     void produce(String json) {
         Table table = cut().table();
         context.stores().log(table, table.source(LOG)).append(0, List.of(json.getBytes(UTF_8)));
-        try (Publisher publisher = new Publisher(context, LOG, Duration.ZERO)) {
+        try (Publisher publisher = new Publisher(context.withSegmenting(Segmenting.NEVER), LOG, Duration.ZERO)) {
             publisher.round();
         }
     }

@@ -3,6 +3,7 @@ package io.fedcat.stores.cache;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class CacheCollector {
 
     private final CacheDirectory directory;
     private final Duration grace;
+    private final HeadCollector heads;
     private final Map<String, Use> uses = new HashMap<>();
     private final Set<String> indexesRead = new HashSet<>();
     private Index newest = Index.NONE;
@@ -45,6 +47,7 @@ public final class CacheCollector {
     public CacheCollector(CacheDirectory directory, Duration grace) {
         this.directory = directory;
         this.grace = grace;
+        this.heads = new HeadCollector(directory, grace);
     }
 
     /**
@@ -95,6 +98,7 @@ public final class CacheCollector {
     }
 
     private long deleteUnused(Supplier<Retention> retention) {
+        heads.collect();
         surveyedAt = System.nanoTime();
         Map<String, Long> files = directory.listFiles();
         List<String> indexes = directory.listIndexes();
@@ -113,11 +117,16 @@ public final class CacheCollector {
 
         Map<String, Use> unused = new HashMap<>(uses);
         unused.values().removeIf(use -> surveyedAt - use.nanoTime < grace.toNanos());
+        unused.entrySet()
+                .removeIf(use -> files.containsKey(use.getKey())
+                        && use.getValue().lastVersion == UNKNOWN
+                        && !heads.hasLetGo(use.getValue().nanoTime));
         if (unused.isEmpty()) {
             return 0;
         }
         Retention now = retention.get();
         long freed = 0;
+        List<String> free = new ArrayList<>();
         for (Map.Entry<String, Use> entry : unused.entrySet()) {
             Use use = entry.getValue();
             use.lastVersion = Math.min(use.lastVersion, now.version());
@@ -126,10 +135,11 @@ public final class CacheCollector {
                 // No cut reads an old index, and every query pays for listing it.
                 directory.deleteIndex(entry.getKey());
             } else if (now.horizon() > use.lastVersion) {
-                directory.deleteFile(entry.getKey());
+                free.add(entry.getKey());
                 freed += bytes;
             }
         }
+        directory.deleteFiles(free);
         return freed;
     }
 

@@ -4,8 +4,10 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -38,6 +40,13 @@ public interface CacheDirectory {
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read);
 
+    /**
+     * Writes one durable file with all the rows of some others, in their order.
+     *
+     * @throws DamagedCacheException if one of them is gone or damaged
+     */
+    CachedFile merge(long version, Projection columns, List<CachedFile> files);
+
     /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
     BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns);
 
@@ -51,7 +60,7 @@ public interface CacheDirectory {
 
     boolean hasFile(String name);
 
-    void deleteFile(String name);
+    void deleteFiles(Collection<String> names);
 
     /** The names of the indexes, in the order of their versions and the newest first. */
     List<String> listIndexes();
@@ -62,6 +71,16 @@ public interface CacheDirectory {
     String writeIndex(long version, byte[] content);
 
     void deleteIndex(String name);
+
+    /** Unlike other files, a head has a name of its writer's choice. */
+    void writeHead(String name, byte[] content);
+
+    /** It is empty if there is no such head. */
+    byte[] readHead(String name);
+
+    Set<String> listHeads();
+
+    void deleteHeads(Collection<String> names);
 
     /** What a {@link CacheCollector} has left for the next. It is empty if there is nothing. */
     byte[] readCollectorsNotes();

@@ -65,11 +65,16 @@ final class KnownChunks {
         loadedAt = now;
         // An index that was taken in or written before has only files that are known, or have been replaced since.
         if (chunks.isEmpty() || !newest.name().equals(index.name())) {
-            newest.chunks().stream()
-                    .filter(chunk -> !damaged.contains(chunk.file().name()))
-                    .forEach(chunk -> chunks.putIfAbsent(chunk.file().name(), chunk));
+            offer(newest.chunks());
         }
         index = newest;
+    }
+
+    /** Takes in those of some chunks that are neither known nor known to be damaged. */
+    void offer(List<Chunk> others) {
+        others.stream()
+                .filter(chunk -> !damaged.contains(chunk.file().name()))
+                .forEach(chunk -> chunks.putIfAbsent(chunk.file().name(), chunk));
     }
 
     /** Drops the files that are gone. If that was done lately, it asks for only one, which shows whether the whole cache was deleted. */

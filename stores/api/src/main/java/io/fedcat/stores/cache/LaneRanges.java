@@ -56,6 +56,10 @@ public final class LaneRanges {
                 : Objects.requireNonNullElse(lane(lane).higherKey(position), Long.MAX_VALUE);
     }
 
+    boolean isEmpty() {
+        return lanes.stream().allMatch(Map::isEmpty);
+    }
+
     boolean containsAll(LaneRange range) {
         Map.Entry<Long, LaneRange> around = lane(range.lane()).floorEntry(range.from());
         return around != null && range.to() <= around.getValue().to();

@@ -2,6 +2,7 @@ package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.error.StoreException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,11 +30,19 @@ final class RenderPlan {
     /** So few that a file of at least half the full size is settled. */
     private static final int LANES_PER_SLICE = (int) (MAX_POSITIONS / 2 / SETTLED_PER_LANE);
 
-    /** A tenant may publish any number of positions that no store has. This many keep the arithmetic of a plan within a long. */
-    private static final long MAX_PLANNED_POSITIONS = 1L << 32;
+    /** A tenant may publish any number of positions that no store has. This many take thousands of years to arrive. */
+    private static final long MAX_PLANNED_POSITIONS = 1L << 56;
 
-    /** One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store. */
-    record Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh) {
+    /**
+     * One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store.
+     *
+     * @param takesWholeFiles whether it has all the rows of those files, and no others
+     */
+    record Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh, boolean takesWholeFiles) {
+        Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh) {
+            this(copied, fresh, false);
+        }
+
         List<LaneRange> ranges() {
             Stream<LaneRange> cached = copied.stream().flatMap(selection -> selection.ranges().stream());
             return new LaneRanges(Stream.concat(cached, fresh.stream()).toList()).toList();
@@ -66,10 +75,14 @@ final class RenderPlan {
     private record Block(List<LaneRange> ranges, long slices) {
         Job slice(long index) {
             List<LaneRange> fresh = ranges.stream()
-                    .map(range -> range.onFrom(range.from() + range.length() * index / slices)
-                            .upTo(range.from() + range.length() * (index + 1) / slices))
+                    .map(range -> range.onFrom(boundary(range, index)).upTo(boundary(range, index + 1)))
                     .toList();
             return new Job(List.of(), new LaneRanges(fresh).toList());
+        }
+
+        private long boundary(LaneRange range, long index) {
+            BigInteger passed = BigInteger.valueOf(range.length()).multiply(BigInteger.valueOf(index));
+            return range.from() + passed.divide(BigInteger.valueOf(slices)).longValueExact();
         }
     }
 
@@ -142,7 +155,8 @@ final class RenderPlan {
     }
 
     private static boolean isSettled(Chunk chunk) {
-        return chunk.positionsPerLane() >= SETTLED_PER_LANE && chunk.positions() >= MAX_POSITIONS / 2;
+        return chunk.positions() > MAX_POSITIONS
+                || (chunk.positionsPerLane() >= SETTLED_PER_LANE && chunk.positions() >= MAX_POSITIONS / 2);
     }
 
     private static int tierOf(Chunk chunk) {

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -90,7 +89,8 @@ final class Rendering {
         // The executor takes a job only when it has a thread for it, so few are started after one has failed.
         while (jobs.hasNext() && started.size() < maxJobs && !failed.get()) {
             RenderPlan.Job job = jobs.next();
-            // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's spread.
+            // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's
+            // spread.
             Executor writers = jobs.hasNext() ? shared : stores.executor(shared);
             started.add(CompletableFuture.supplyAsync(() -> write(source, job, damaged), writers)
                     .whenComplete((written, failure) -> failed.compareAndSet(false, failure != null)));
@@ -116,7 +116,7 @@ final class Rendering {
                     decoded += fresh;
                     copied += chunk.positions() - fresh;
                 });
-        started.forEach(Rendering::await);
+        started.forEach(Futures::await);
         more |= jobs.hasNext() && !uses.isEmpty();
         for (SourceCover.Use earlier : cover.uses()) {
             List<LaneRange> left = uncovered.take(earlier.ranges());
@@ -137,6 +137,12 @@ final class Rendering {
         int skipped = 0;
         while (!job.copied().isEmpty() || !job.fresh().isEmpty()) {
             try {
+                if (job.takesWholeFiles()) {
+                    List<CachedFile> whole = job.copied().stream()
+                            .map(CacheDirectory.Selection::file)
+                            .toList();
+                    return Optional.of(new Written(job, directory.merge(table.changedAt(), columns, whole)));
+                }
                 Function<LaneRange, BatchReader> read = reader(source, job.fresh());
                 CachedFile file = purpose == Purpose.RENDERER
                         ? directory.write(table.changedAt(), columns, job.copied(), job.fresh(), read)
@@ -164,13 +170,5 @@ final class Rendering {
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .toList();
         return stores.lanes(table, source).prefetch(brief, columns);
-    }
-
-    private static <T> T await(CompletableFuture<T> work) {
-        try {
-            return work.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 }

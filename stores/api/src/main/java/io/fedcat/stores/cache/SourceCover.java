@@ -56,7 +56,8 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
                 others.add(use);
             }
         }
-        for (Use use : others) {
+        // A busy log's heads list dozens of segments that have been merged since.
+        for (Use use : uncovered.isEmpty() ? List.<Use>of() : others) {
             List<LaneRange> taken = uncovered.take(use.ranges());
             if (!taken.isEmpty()) {
                 chosen.add(new Use(use.chunk(), taken));
@@ -87,7 +88,7 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
      */
     Stream<Chunk> chunks() {
         return uses.stream()
-                .map(use -> use.isWhole()
+                .map(use -> use.isWhole() && source.kind() == SourceKind.ROWS
                         ? new Chunk(use.chunk().file(), use.chunk().schema(), use.ranges())
                         : use.chunk());
     }

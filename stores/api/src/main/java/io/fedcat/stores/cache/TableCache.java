@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -56,7 +57,7 @@ public final class TableCache {
     private final WholeFiles wholeFiles;
     private final CacheRequests requests = new CacheRequests(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
-    private volatile Index lastRead = Index.NONE;
+    private final FoundChunks found = new FoundChunks(UPKEEP);
     private @Nullable KnownChunks known;
 
     public TableCache(Stores stores) {
@@ -80,13 +81,34 @@ public final class TableCache {
     public Cover available(Table table) {
         if (homeOf(table).isPresent() && hasLaneRows(table)) {
             try {
-                Index index = requests.await(() -> readNewestIndex(table), PATIENCE_FOR_INDEX, late -> {});
-                return SourceCover.join(choose(table, index.chunks()));
+                return SourceCover.join(choose(table, find(table)));
             } catch (StoreException e) {
                 LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
             }
         }
         return SourceCover.join(laneSources(table).map(SourceCover::none).toList());
+    }
+
+    /**
+     * The cached files of a log that a hand-off may take in place of its records, the oldest first. The cut shows all of each, and each has
+     * exactly the cut's columns. As in {@link #available}, a cache that fails counts as empty.
+     */
+    public List<Cover.Piece> movable(Table table, Source log) {
+        Source home = requireHome(table);
+        Map<Integer, ChunkSchema.Mapped> columns =
+                ChunkSchema.of(table, log, home).columns();
+        try {
+            return TimeOrder.of(SourceCover.choose(stores, table, log, home, find(table))
+                            .uses())
+                    .stream()
+                    .filter(use ->
+                            use.isWhole() && use.chunk().schema().columns().equals(columns))
+                    .map(use -> new Cover.Piece(log.name(), use.chunk().file(), use.ranges(), true))
+                    .toList();
+        } catch (StoreException e) {
+            LOG.log(System.Logger.Level.DEBUG, () -> "Moving rows of " + table.name() + " without its cache", e);
+            return List.of();
+        }
     }
 
     /**
@@ -129,12 +151,19 @@ public final class TableCache {
         KnownChunks chunks = known(table);
         chunks.expire();
         chunks.reload();
+        chunks.offer(segments(table, chunks.all()));
+        Set<String> busy = busyLogs();
         chunks.dropMissingFiles();
         scrub(table, chunks, scrubberOfRounds);
         Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER);
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
-        covers = rendering.run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
+        covers = rendering.run(
+                covers,
+                cover -> busy.contains(cover.source().name()) && SegmentMerges.suit(table, cover.source())
+                        ? SegmentMerges.of(cover)
+                        : RenderPlan.toMerge(cover),
+                Integer.MAX_VALUE);
         chunks.settle(
                 table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), true);
         return rendering.progress();
@@ -145,10 +174,19 @@ public final class TableCache {
         wholeFiles.awaitUpkeep();
     }
 
-    private Index readNewestIndex(Table table) {
-        Index index = Index.newest(directory(table), lastRead);
-        lastRead = index;
-        return index;
+    /** The chunks of the index, and the segments of the cut's heads. */
+    List<Chunk> find(Table table) {
+        return requests.await(() -> found.forCut(directory(table), table), PATIENCE_FOR_INDEX, late -> {});
+    }
+
+    /** The segments of the cut's heads, for a writer that has these chunks already. */
+    List<Chunk> segments(Table table, List<Chunk> known) {
+        return found.segmentsFor(directory(table), table, known);
+    }
+
+    /** The names of the logs whose segments have been found lately. */
+    Set<String> busyLogs() {
+        return found.busyLogs();
     }
 
     /** Until a damaged file is replaced, fedcat's queries read around it, and those of other engines fail. */

@@ -15,7 +15,7 @@ record UnusedFile(String name, long unusedNanos, long lastVersion, boolean isRea
     private static final int FORMAT = 1;
 
     static byte[] encode(List<UnusedFile> notes) {
-        return Index.sealed(new ByteWriter()
+        return CacheCodec.sealed(new ByteWriter()
                 .number(FORMAT)
                 .list(
                         notes,
@@ -27,7 +27,9 @@ record UnusedFile(String name, long unusedNanos, long lastVersion, boolean isRea
 
     /** Notes that are unfinished, damaged or of another format count as none. */
     static List<UnusedFile> decode(byte[] bytes) {
-        return Index.opened(bytes, FORMAT).map(in -> in.list(UnusedFile::read)).orElse(List.of());
+        return CacheCodec.opened(bytes, FORMAT)
+                .map(in -> in.list(UnusedFile::read))
+                .orElse(List.of());
     }
 
     private static UnusedFile read(ByteReader in) {

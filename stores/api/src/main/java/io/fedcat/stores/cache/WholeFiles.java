@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Covers the cuts of one table with whole files, for readers that can read nothing else. See {@link TableCache#complete}. */
@@ -60,6 +61,7 @@ final class WholeFiles {
     private List<SourceCover> chooseToComplete(Table table, KnownChunks chunks) {
         chunks.expire();
         if (!chunks.all().isEmpty()) {
+            chunks.offer(cache.segments(table, chunks.all()));
             chunks.dropMissingFiles();
             cache.scrub(table, chunks, scrubber);
             List<SourceCover> own = cache.choose(table, chunks.all());
@@ -71,6 +73,7 @@ final class WholeFiles {
             }
         }
         chunks.reload();
+        chunks.offer(cache.segments(table, chunks.all()));
         chunks.dropMissingFiles();
         cache.scrub(table, chunks, scrubber);
         return cache.choose(table, chunks.all());
@@ -80,10 +83,15 @@ final class WholeFiles {
     private void startUpkeep(Table table, KnownChunks chunks, List<SourceCover> covers) {
         CacheDirectory directory = cache.directory(table);
         if (merging.isDone()) {
+            // A renderer merges a busy log's files.
+            Set<String> busy = cache.busyLogs();
             KnownChunks merged = new KnownChunks(directory);
             merging = inBackground(table, () -> {
                 List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP)
-                        .run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
+                        .run(
+                                covers,
+                                cover -> busy.contains(cover.source().name()) ? Stream.of() : RenderPlan.toMerge(cover),
+                                Integer.MAX_VALUE);
                 Set<String> replaced = fileNames(covers);
                 replaced.removeAll(fileNames(after));
                 synchronized (this) {

@@ -17,6 +17,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -92,9 +93,21 @@ class RenderPlanTest {
 
     @Test
     void positionsThatNoStoreCouldHaveAreRefusedBeforeTheyArePlanned() {
-        Table table = table(new long[1], new long[] {1L << 33});
+        Table table = table(new long[1], new long[] {1L << 57});
 
         assertThatThrownBy(() -> RenderPlan.toComplete(cover(table))).hasMessageContaining("outside the cache");
+    }
+
+    @Test
+    void aYearsBacklogIsPlannedFileByFile() {
+        long[] end = new long[LANES];
+        Arrays.fill(end, 400_000L * 86_400 * 365 / LANES);
+        Iterator<RenderPlan.Job> jobs =
+                RenderPlan.toComplete(cover(table(new long[LANES], end))).iterator();
+
+        assertThat(Stream.generate(jobs::next).limit(1000))
+                .allSatisfy(job -> assertThat(LaneRanges.positions(job.fresh()))
+                        .isBetween(RenderPlan.MAX_POSITIONS / 2, RenderPlan.MAX_POSITIONS));
     }
 
     private void follow(Table table, Function<SourceCover, Stream<RenderPlan.Job>> plan) {

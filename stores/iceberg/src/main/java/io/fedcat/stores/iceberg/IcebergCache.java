@@ -6,13 +6,20 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.Futures;
+import io.fedcat.stores.cache.SharedThreads;
+import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
+import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.io.File;
@@ -22,6 +29,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -30,12 +38,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
@@ -50,6 +64,8 @@ import org.apache.iceberg.types.Conversions;
 final class IcebergCache implements CacheDirectory {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern NAME = Pattern.compile("(?:r(\\d{1,18})-)?v(0\\d{18})-.*");
+    private static final Executor DELETERS = new SharedThreads("cache-deleter", 16);
+    private static final int DELETIONS_IN_A_ROW = 16;
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -57,6 +73,7 @@ final class IcebergCache implements CacheDirectory {
     private final boolean isLocal;
     private final String files;
     private final String indexes;
+    private final String heads;
     private final String renumbered;
     private final String notes;
     private final String ownPrefix;
@@ -68,6 +85,7 @@ final class IcebergCache implements CacheDirectory {
         this.isLocal = new Location(layout.home()).isLocal();
         this.files = layout.home() + "/cache/files/";
         this.indexes = layout.home() + "/cache/indexes/";
+        this.heads = layout.home() + "/cache/heads/";
         this.renumbered = layout.home() + "/cache/renumbered/";
         this.notes = layout.home() + "/cache/notes/";
         this.ownPrefix = restoredAt == 0 ? "v" : "r" + restoredAt + "-v";
@@ -103,6 +121,36 @@ final class IcebergCache implements CacheDirectory {
             copied.forEach(selection -> CachedRows.copy(io, selection, fields, draft));
             addFresh.accept(draft);
             return cached(draft.save(), columns);
+        }
+    }
+
+    @Override
+    public CachedFile merge(long version, Projection columns, List<CachedFile> parts) {
+        ParquetWriter writer =
+                new ParquetWriter(io, FileField.ofCached(columns), () -> newPath(files, version, ".parquet"));
+        return cached(merge(writer, FileField.ofCached(columns), parts), columns);
+    }
+
+    /** @throws DamagedCacheException if a part is gone or damaged */
+    org.apache.iceberg.DataFile merge(ParquetWriter writer, List<FileField> fields, List<CachedFile> parts) {
+        try {
+            return writer.merge(parts.stream()
+                    .map(part -> DataFiles.builder(PartitionSpec.unpartitioned())
+                            .withPath(part.path())
+                            .withFormat(FileFormat.PARQUET)
+                            .withFileSizeInBytes(part.bytes())
+                            .withRecordCount(part.rows())
+                            .build())
+                    .toList());
+        } catch (StoreException failure) {
+            for (CachedFile part : parts) {
+                try {
+                    CheckedFile.check(io.newInputFile(part.path()), fields);
+                } catch (MissingDataException e) {
+                    throw new DamagedCacheException(part, e);
+                }
+            }
+            throw failure;
         }
     }
 
@@ -165,8 +213,30 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public void deleteFile(String name) {
-        delete(files + name);
+    public void deleteFiles(Collection<String> names) {
+        deleteAll(names.stream().map(name -> files + name).toList());
+    }
+
+    @Override
+    public void writeHead(String name, byte[] content) {
+        createDirectory(heads);
+        write(heads + prefix(0) + name, content);
+    }
+
+    @Override
+    public byte[] readHead(String name) {
+        return readIfPresent(heads + prefix(0) + name);
+    }
+
+    @Override
+    public Set<String> listHeads() {
+        int length = prefix(0).length();
+        return list(heads).keySet().stream().map(name -> name.substring(length)).collect(Collectors.toSet());
+    }
+
+    @Override
+    public void deleteHeads(Collection<String> names) {
+        deleteAll(names.stream().map(name -> heads + prefix(0) + name).toList());
     }
 
     @Override
@@ -285,7 +355,7 @@ final class IcebergCache implements CacheDirectory {
 
     private long deleteIf(Predicate<Matcher> obsolete) {
         long freed = 0;
-        for (String directory : List.of(indexes, files, renumbered, notes)) {
+        for (String directory : List.of(heads, indexes, files, renumbered, notes)) {
             for (Map.Entry<String, Long> file : listAll(directory).entrySet()) {
                 Matcher name = NAME.matcher(file.getKey());
                 if (name.matches() && obsolete.test(name)) {
@@ -330,8 +400,17 @@ final class IcebergCache implements CacheDirectory {
         }
     }
 
-    /** Names sort by version, and then by the writer's clock. The directory is made each time, since anyone may delete it. */
-    private String newPath(String directory, long version, String suffix) {
+    /** A busy table leaves dozens of files a second, and on S3 each request takes longer than that allows. */
+    private void deleteAll(List<String> paths) {
+        List<CompletableFuture<Void>> deletions = Slices.of(paths, path -> 1, DELETIONS_IN_A_ROW).stream()
+                .map(some -> CompletableFuture.runAsync(
+                        () -> some.forEach(this::delete), paths.size() > DELETIONS_IN_A_ROW ? DELETERS : Runnable::run))
+                .toList();
+        deletions.forEach(Futures::await);
+    }
+
+    /** It is made for each file, since anyone may delete it. */
+    private void createDirectory(String directory) {
         try {
             if (isLocal) {
                 Disk.createDirectories(Path.of(directory));
@@ -339,6 +418,11 @@ final class IcebergCache implements CacheDirectory {
         } catch (IOException e) {
             throw new StoreException("could not create " + directory, e);
         }
+    }
+
+    /** Names sort by version, and then by the writer's clock. */
+    private String newPath(String directory, long version, String suffix) {
+        createDirectory(directory);
         HexFormat hex = HexFormat.of();
         return directory
                 + prefix(version)

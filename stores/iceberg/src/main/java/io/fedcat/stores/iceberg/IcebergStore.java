@@ -14,6 +14,8 @@ import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
@@ -56,6 +58,9 @@ import org.jspecify.annotations.Nullable;
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
 final class IcebergStore implements FileStore {
+    /** Files of over half this size are never compacted by a folder with its default target. */
+    private static final long MERGED_BYTES = 144 << 20;
+
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -81,11 +86,27 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Optional<Manifest> write(long token, Projection columns, BatchReader rows) {
+        return stage(token, columns, () -> writer(token, columns).write(rows));
+    }
+
+    @Override
+    public Optional<Manifest> writeCached(long token, Projection columns, List<CachedFile> cached) {
+        List<CachedFile> withRows =
+                cached.stream().filter(file -> file.rows() > 0).toList();
+        return stage(
+                token,
+                columns,
+                () -> Slices.of(withRows, CachedFile::bytes, MERGED_BYTES).stream()
+                        .map(parts -> cache.merge(writer(token, columns), FileField.of(columns), parts))
+                        .toList());
+    }
+
+    private Optional<Manifest> stage(long token, Projection columns, Supplier<List<DataFile>> writing) {
         admit(token);
         if (tenancy.location().isLocal()) {
             new Reserve(tenancy.location().path()).setAside();
         }
-        List<DataFile> files = writer(token, columns).write(rows);
+        List<DataFile> files = writing.get();
         if (files.isEmpty()) {
             return Optional.empty();
         }

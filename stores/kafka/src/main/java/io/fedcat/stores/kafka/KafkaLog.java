@@ -243,11 +243,24 @@ final class KafkaLog implements LogStore {
 
     @Override
     public long positionAt(LaneRange range, Instant wanted) {
+        return positionsAt(List.of(range), wanted)[0];
+    }
+
+    @Override
+    public long[] positionsAt(List<LaneRange> ranges, Instant wanted) {
         Instant time = longestStay()
                 .map(stay -> Instant.now().minus(stay))
                 .filter(wanted::isBefore)
                 .orElse(wanted);
-        ListOffsetsResultInfo first = topic.firstFrom(range.lane(), time.toEpochMilli());
+        List<ListOffsetsResultInfo> first =
+                topic.firstFrom(ranges.stream().mapToInt(LaneRange::lane), time.toEpochMilli());
+        return IntStream.range(0, ranges.size())
+                .mapToLong(i -> positionAt(ranges.get(i), time, first.get(i)))
+                .toArray();
+    }
+
+    /** @param first what the broker has found for that time */
+    private long positionAt(LaneRange range, Instant time, ListOffsetsResultInfo first) {
         if (first.offset() < 0 || first.offset() >= range.to()) {
             return range.to();
         }

@@ -109,9 +109,10 @@ record Topic(Clients clients, String name, Duration propagation) {
 
     /** Unlike all else here, these count the records of open transactions, and those behind them. */
     LaneVector highWatermarks(int lanes) {
-        return LaneVector.of(list(0, lanes, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).stream()
-                .mapToLong(ListOffsetsResultInfo::offset)
-                .toArray());
+        return LaneVector.of(
+                list(IntStream.range(0, lanes), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).stream()
+                        .mapToLong(ListOffsetsResultInfo::offset)
+                        .toArray());
     }
 
     /** It is negative if there is no such record. */
@@ -126,10 +127,9 @@ record Topic(Clients clients, String name, Duration propagation) {
         clients.ask("trim " + name, admin -> admin.deleteRecords(deletions).all());
     }
 
-    /** The first record of a partition whose timestamp is at or after a time. Its offset is negative if there is none. */
-    ListOffsetsResultInfo firstFrom(int lane, long timeMs) {
-        return list(lane, lane + 1, OffsetSpec.forTimestamp(Math.max(0, timeMs)))
-                .get(0);
+    /** The first record of each partition whose timestamp is at or after a time. Its offset is negative if there is none. */
+    List<ListOffsetsResultInfo> firstFrom(IntStream lanes, long timeMs) {
+        return list(lanes, OffsetSpec.forTimestamp(Math.max(0, timeMs)), IsolationLevel.READ_COMMITTED);
     }
 
     /** The end of each of these partitions, with the epoch of the leader that gave it. */
@@ -144,12 +144,11 @@ record Topic(Clients clients, String name, Duration propagation) {
     }
 
     private List<ListOffsetsResultInfo> list(int fromLane, int toLane, OffsetSpec which) {
-        return list(fromLane, toLane, which, IsolationLevel.READ_COMMITTED);
+        return list(IntStream.range(fromLane, toLane), which, IsolationLevel.READ_COMMITTED);
     }
 
-    private List<ListOffsetsResultInfo> list(int fromLane, int toLane, OffsetSpec which, IsolationLevel isolation) {
-        List<TopicPartition> partitions =
-                IntStream.range(fromLane, toLane).mapToObj(this::partition).toList();
+    private List<ListOffsetsResultInfo> list(IntStream lanes, OffsetSpec which, IsolationLevel isolation) {
+        List<TopicPartition> partitions = lanes.mapToObj(this::partition).toList();
         Map<TopicPartition, ListOffsetsResultInfo> found = ask(
                 "list the offsets of " + name,
                 admin -> admin.listOffsets(

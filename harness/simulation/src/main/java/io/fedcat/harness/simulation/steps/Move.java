@@ -2,6 +2,7 @@ package io.fedcat.harness.simulation.steps;
 
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import java.time.Duration;
@@ -24,6 +25,10 @@ final class Move implements Step {
                 .oneOf(Route.of(log, rows), Route.of(log, files), Route.of(rows, files))
                 .every(Duration.ZERO)
                 .lanesPerHandOff(world.dice().oneOf(1, 4, 4));
-        Rounds.start(world, route.from() + "-to-" + route.to(), job -> new Mover(job.context(), route));
+        Segmenting segmenting = world.dice().oneOf(Segmenting.NEVER, Segmenting.ALWAYS);
+        Rounds.start(
+                world,
+                route.from() + "-to-" + route.to(),
+                job -> new Mover(job.context().withSegmenting(segmenting), route));
     }
 }

@@ -24,6 +24,7 @@ public interface Step {
         return List.of(
                 new IngestFile(),
                 new Produce(),
+                new BusyLog(),
                 new Correct(),
                 new Fold(),
                 new Render(),

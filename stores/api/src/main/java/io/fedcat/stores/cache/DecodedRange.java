@@ -1,0 +1,18 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** All the rows of a range of a log, in the heap, with all of the table's columns. */
+public record DecodedRange(LaneRange range, List<Batch> batches) {
+    public DecodedRange {
+        batches = List.copyOf(batches);
+    }
+
+    BatchReader reader() {
+        return new ArrayDeque<>(batches)::poll;
+    }
+}

@@ -1,0 +1,82 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.table.Table;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The chunks that a reader may use for a cut: those of the newest index, and the segments of its heads. While a log has segments, they
+ * hold what is new, so the index is read in the background and a cut costs one request at most. It is safe for any thread.
+ */
+final class FoundChunks {
+    private static final System.Logger LOG = System.getLogger(FoundChunks.class.getName());
+
+    private static final Duration REFRESH_AFTER = Duration.ofMillis(500);
+    private static final Duration USABLE_FOR = Duration.ofSeconds(5);
+
+    private record Listed(Index index, long atNanos) {
+        boolean isOlderThan(Duration age) {
+            return System.nanoTime() - atNanos >= age.toNanos();
+        }
+    }
+
+    private final Executor threads;
+    private final FoundSegments segments;
+    private final AtomicBoolean refreshing = new AtomicBoolean();
+    private volatile Listed newest = new Listed(Index.NONE, System.nanoTime() - USABLE_FOR.toNanos());
+
+    FoundChunks(Executor threads) {
+        this.threads = threads;
+        this.segments = new FoundSegments(threads);
+    }
+
+    List<Chunk> forCut(CacheDirectory directory, Table table) {
+        Listed listed = newest;
+        if (segments.follow(directory, table).isEmpty() || listed.isOlderThan(USABLE_FOR)) {
+            listed = refresh(directory);
+        } else if (listed.isOlderThan(REFRESH_AFTER) && refreshing.compareAndSet(false, true)) {
+            threads.execute(() -> refreshInBackground(directory));
+        }
+        Map<String, Chunk> all = new HashMap<>();
+        List<Chunk> indexed = listed.index.chunks();
+        segments.search(directory, table, indexed)
+                .forEach(segment -> all.put(segment.file().path(), segment));
+        if (all.isEmpty()) {
+            return indexed;
+        }
+        indexed.forEach(chunk -> all.put(chunk.file().path(), chunk));
+        return List.copyOf(all.values());
+    }
+
+    /** Only the segments, for a renderer that has these chunks from the index. */
+    List<Chunk> segmentsFor(CacheDirectory directory, Table table, List<Chunk> indexed) {
+        segments.follow(directory, table);
+        return segments.search(directory, table, indexed);
+    }
+
+    Set<String> busyLogs() {
+        return segments.logs();
+    }
+
+    private Listed refresh(CacheDirectory directory) {
+        long began = System.nanoTime();
+        Listed listed = new Listed(Index.newest(directory, newest.index), began);
+        newest = listed;
+        return listed;
+    }
+
+    private void refreshInBackground(CacheDirectory directory) {
+        try {
+            refresh(directory);
+        } catch (RuntimeException forALaterCallerToMeet) {
+            LOG.log(System.Logger.Level.DEBUG, "Could not read the cache's index", forALaterCallerToMeet);
+        } finally {
+            refreshing.set(false);
+        }
+    }
+}

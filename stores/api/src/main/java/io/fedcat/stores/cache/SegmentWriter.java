@@ -1,0 +1,117 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Projection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/**
+ * Writes a {@link Block}'s new records into the cache before they are published, as <em>segments</em>, and then their {@link Head}.
+ * One thread at a time may use it.
+ */
+public final class SegmentWriter {
+    /** For how long heads list a segment. A renderer takes it into the index meanwhile. {@link HeadCollector} relies on this. */
+    static final Duration LISTED_FOR = Duration.ofSeconds(20);
+
+    /** With the range that passes this, a segment is mostly still one row group. */
+    private static final long MOST_POSITIONS = 125_000;
+
+    private record Recent(Chunk segment, long atNanos) {}
+
+    /** The files of one round, which are durable. */
+    public static final class Written {
+        private final List<Recent> listed;
+
+        private Written(List<Recent> listed) {
+            this.listed = listed;
+        }
+    }
+
+    private final Stores stores;
+    private final Block block;
+    private final Executor threads;
+    private volatile List<Recent> published = List.of();
+
+    public SegmentWriter(Stores stores, Block block, Executor threads) {
+        this.stores = stores;
+        this.block = block;
+        this.threads = threads;
+    }
+
+    /**
+     * @param table the cut whose ends the ranges extend
+     * @param grown the ranges that will be published, exactly
+     * @param decoded any of their positions. The others stay gaps, for a renderer to fill.
+     */
+    public Written write(Table table, List<LaneRange> grown, List<DecodedRange> decoded) {
+        long began = System.nanoTime();
+        Source log = table.source(block.source());
+        Source home = TableCache.requireHome(table);
+        CacheDirectory directory = stores.files(table, home).cache();
+        ChunkSchema schema = ChunkSchema.of(table, log, home);
+        List<CompletableFuture<Chunk>> segments = inSegments(decoded).stream()
+                .map(rows -> CompletableFuture.supplyAsync(() -> write(directory, table, home, schema, rows), threads))
+                .toList();
+        List<Recent> listed = new ArrayList<>(stillListed(directory, began));
+        segments.forEach(segment -> listed.add(new Recent(Futures.await(segment), began)));
+        // It comes last, since a reader that has found it takes its segments for durable.
+        Head.write(
+                directory,
+                block.headOf(after(log.lanes(), grown)),
+                listed.stream().map(Recent::segment).toList());
+        return new Written(listed);
+    }
+
+    /** Notes that a round's ranges were published. Only then may heads of later ends list its segments. */
+    public void published(Written round) {
+        published = round.listed;
+    }
+
+    /** Anyone may delete the cache. */
+    private List<Recent> stillListed(CacheDirectory directory, long now) {
+        List<Recent> young = published.stream()
+                .filter(recent -> now - recent.atNanos < LISTED_FOR.toNanos())
+                .toList();
+        return young.isEmpty() || directory.hasFile(young.get(0).segment.file().name()) ? young : List.of();
+    }
+
+    private static Chunk write(
+            CacheDirectory directory, Table table, Source home, ChunkSchema schema, List<DecodedRange> rows) {
+        Map<LaneRange, DecodedRange> byRange =
+                rows.stream().collect(Collectors.toMap(DecodedRange::range, each -> each));
+        List<LaneRange> ranges = rows.stream().map(DecodedRange::range).toList();
+        CachedFile file = directory.write(
+                table.changedAt(),
+                Projection.all(table, home),
+                List.of(),
+                ranges,
+                range -> Objects.requireNonNull(byRange.get(range)).reader());
+        return new Chunk(file, schema, ranges);
+    }
+
+    /** Of about one size, and each a good row group. */
+    private static List<List<DecodedRange>> inSegments(List<DecodedRange> decoded) {
+        return Slices.of(decoded, each -> each.range().length(), MOST_POSITIONS);
+    }
+
+    private static LaneBounds after(LaneBounds bounds, List<LaneRange> grown) {
+        LaneVector.Editor end = bounds.end().edit(bounds.count());
+        LaneVector.Editor revision = bounds.revision().edit(bounds.count());
+        for (LaneRange range : grown) {
+            end.set(range.lane(), range.to());
+            revision.set(range.lane(), range.revision());
+        }
+        return new LaneBounds(bounds.start(), end.build(), revision.build(), bounds.identity());
+    }
+}

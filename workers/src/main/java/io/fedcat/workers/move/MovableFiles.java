@@ -1,0 +1,57 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.TableClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The cached files that one mover may hand off in place of a log's records. */
+final class MovableFiles {
+    private final WorkerContext context;
+    private final Route route;
+    private final Set<String> damaged = new HashSet<>();
+
+    MovableFiles(WorkerContext context, Route route) {
+        this.context = context;
+        this.route = route;
+    }
+
+    /** The oldest first. Only the file store that the cache lies beside has the same field ids. */
+    List<Cover.Piece> in(Table table) {
+        Source log = table.source(route.from());
+        if (log.kind() != SourceKind.LOG
+                || TableCache.homeOf(table)
+                        .filter(home -> home.name().equals(route.to()))
+                        .isEmpty()
+                || !context.segmenting().handsOff(positions(log))
+                || !new TableClient(context).level().has(FormatLevel.LEVEL_12)) {
+            return List.of();
+        }
+        List<Cover.Piece> pieces = context.stores().cache(table).movable(table, log);
+        damaged.retainAll(pieces.stream().map(piece -> piece.file().name()).collect(Collectors.toSet()));
+        return pieces.stream()
+                .filter(piece -> !damaged.contains(piece.file().name()))
+                .toList();
+    }
+
+    void avoid(DamagedCacheException file) {
+        damaged.add(file.fileName());
+    }
+
+    private static long positions(Source log) {
+        return (long) IntStream.range(0, log.lanes().count())
+                .mapToDouble(lane -> LaneRange.shownBy(log, lane).length())
+                .sum();
+    }
+}

@@ -1,0 +1,56 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.claim.LaneSet;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * What the movers of one route remember together, in a process that runs thousands. Their first interval has a random length, so that tables
+ * which begin together do not fall due together ever after. Once one has cleared a block, none asks the store about that block for an
+ * interval, and once one has found nothing due, the others believe it for a moment.
+ */
+public final class Pace {
+    /** When the last hand-off began that took all of a block's old rows. */
+    private final Map<LaneSet, Instant> clearedAt = new ConcurrentHashMap<>();
+
+    private final Set<LaneSet> moved = ConcurrentHashMap.newKeySet();
+    private final Duration every;
+    private final Duration firstInterval;
+    private volatile long idleUntilNanos = System.nanoTime();
+
+    public Pace(Route route) {
+        this.every = route.every();
+        this.firstInterval = Duration.ofMillis(ThreadLocalRandom.current().nextLong(every.toMillis() + 1));
+    }
+
+    Duration intervalOf(LaneSet block) {
+        return moved.contains(block) ? every : firstInterval;
+    }
+
+    Optional<Instant> clearedAt(LaneSet block) {
+        return Optional.ofNullable(clearedAt.get(block));
+    }
+
+    /** Notes a hand-off that took all of a block's old rows, or nearly all. */
+    void noteMoved(LaneSet block) {
+        moved.add(block);
+    }
+
+    void noteCleared(LaneSet block, Instant time) {
+        noteMoved(block);
+        clearedAt.put(block, time);
+    }
+
+    boolean isIdle() {
+        return System.nanoTime() - idleUntilNanos < 0;
+    }
+
+    void noteIdle(Duration time) {
+        idleUntilNanos = System.nanoTime() + time.toNanos();
+    }
+}
