@@ -11,7 +11,6 @@ import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -67,7 +66,7 @@ public final class CoverExtension {
                 correct(source, before, kept, written);
             }
         }
-        written.forEach(piece -> kept.add(await(piece)));
+        written.forEach(piece -> kept.add(Futures.await(piece)));
         return new Cover(kept, List.of());
     }
 
@@ -145,7 +144,7 @@ public final class CoverExtension {
                                 .distinct()
                                 .map(position -> asOfNow(rows, covered.lane(), position, position + 1))))
                 .toList();
-        return lanes.stream().flatMap(CoverExtension::await).toList();
+        return lanes.stream().flatMap(Futures::await).toList();
     }
 
     private void write(Source source, LaneRanges missing, List<CompletableFuture<Cover.Piece>> written) {
@@ -195,13 +194,5 @@ public final class CoverExtension {
 
     private static <T> CompletableFuture<T> start(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, READERS);
-    }
-
-    private static <T> T await(CompletableFuture<T> work) {
-        try {
-            return work.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 }

@@ -61,7 +61,7 @@ final class WholeFiles {
     private List<SourceCover> chooseToComplete(Table table, KnownChunks chunks) {
         chunks.expire();
         if (!chunks.all().isEmpty()) {
-            chunks.offer(cache.segments(table, chunks.all()));
+            takeInBusyLogs(table, chunks);
             chunks.dropMissingFiles();
             cache.scrub(table, chunks, scrubber);
             List<SourceCover> own = cache.choose(table, chunks.all());
@@ -73,10 +73,20 @@ final class WholeFiles {
             }
         }
         chunks.reload();
-        chunks.offer(cache.segments(table, chunks.all()));
+        takeInBusyLogs(table, chunks);
         chunks.dropMissingFiles();
         cache.scrub(table, chunks, scrubber);
         return cache.choose(table, chunks.all());
+    }
+
+    /** Their segments, and the files into which a renderer has merged those. */
+    private void takeInBusyLogs(Table table, KnownChunks chunks) {
+        if (!cache.segments(table, chunks.all()).isEmpty()) {
+            Set<String> busy = cache.busyLogs();
+            chunks.offer(cache.find(table).stream()
+                    .filter(chunk -> busy.contains(chunk.schema().source()))
+                    .toList());
+        }
     }
 
     /** Merges small files, and looks for missing ones, on other threads. Later covers use the results. */
