@@ -22,7 +22,6 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RestoreList.Restore;
-import io.fedcat.model.table.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -155,9 +154,7 @@ public final class Backup {
                         Horizon.at(first).retaining(label.retentionMs),
                         Outcomes.forgottenBelow(nowMs),
                         access,
-                        restores.plus(
-                                new Restore(label.cluster, label.version, first),
-                                tables.list(null, null).map(Table::name).toList()),
+                        restores.plus(new Restore(label.cluster, label.version, first), List.copyOf(tables.names())),
                         Budgets.UNLIMITED,
                         Backups.afterRestoreOf(label.version, noticesRequired))
                 .raisedTo(FormatLevel.NEWEST));
@@ -196,7 +193,7 @@ public final class Backup {
                     Restores.read(in),
                     in.level().has(FormatLevel.LEVEL_12) && in.item().flag());
             in.finish();
-            backup.tables.names().forEach(backup.tables::verify);
+            backup.tables.names().forEach(name -> backup.tables.verify(backup.tables.get(name)));
             return backup;
         } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
             throw damaged(e);

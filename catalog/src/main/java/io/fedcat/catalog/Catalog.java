@@ -10,7 +10,9 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
+import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
@@ -38,6 +40,7 @@ import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +180,22 @@ public final class Catalog implements CatalogView {
 
     @Override
     public @Nullable Table find(TableName name) {
-        TableState found = state.tables().find(name);
-        return found == null ? null : found.table();
+        return state.tables().findTable(name);
+    }
+
+    @Override
+    public @Nullable PackedTable findPacked(TableName name) {
+        return state.tables().findPacked(name);
+    }
+
+    /** It is 0 if no table has that name. */
+    public long idOf(TableName name) {
+        return state.tables().idOf(name);
+    }
+
+    /** Visits the tables whose last change came after a version, in no useful order. Passing over the others is quick. */
+    public void forEachTableChangedAfter(long version, Consumer<Table> visitor) {
+        state.tables().forEachChangedAfter(version, visitor);
     }
 
     @Override
@@ -247,9 +264,10 @@ public final class Catalog implements CatalogView {
     }
 
     public ClaimList claims(TableName name) {
-        return new ClaimList(
-                state.clockMs(),
-                state.claims().on(state.tables().get(name).table().name()));
+        if (idOf(name) == 0) {
+            throw Tables.unknown(name);
+        }
+        return new ClaimList(state.clockMs(), state.claims().on(name));
     }
 
     /** It is refused in quarantine, so that repeatable work stops before it touches a store that may be another catalog's. */

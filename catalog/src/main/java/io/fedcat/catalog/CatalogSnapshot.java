@@ -18,9 +18,7 @@ import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.retention.Pin;
-import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
@@ -42,6 +41,10 @@ public final class CatalogSnapshot {
         FrameWriter out = new FrameWriter(stream, state.level());
         out.item().text(HEADING.at(state.level())).number(state.clockMs());
         state.tables().write(out);
+        writeAfterTables(state, out);
+    }
+
+    static void writeAfterTables(State state, FrameWriter out) throws IOException {
         state.versions().write(out);
         state.claims().write(out);
         state.pins().write(out);
@@ -60,48 +63,56 @@ public final class CatalogSnapshot {
      * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
      */
     public static Catalog read(InputStream stream) throws IOException {
-        return read(stream, checks -> checks.forEach(Runnable::run));
+        return SnapshotLayout.read(
+                        stream,
+                        name -> {
+                            throw new IOException("expected a snapshot in one stream; found one with the part " + name);
+                        },
+                        checks -> checks.forEach(Runnable::run))
+                .catalog();
     }
 
-    /**
-     * Likewise. Checking a large catalog takes as long as decoding it, so the caller may spread the checks over its threads.
-     *
-     * @param runner runs all the checks in any order before it returns, and throws what any of them throws
-     */
-    public static Catalog read(InputStream stream, Consumer<List<Runnable>> runner) throws IOException {
-        FrameReader in = new FrameReader(stream);
-        try {
-            ByteReader header = in.item();
-            String format = header.text();
-            Optional<FormatLevel> level = HEADING.levelIn(format);
-            BrokenInvariant.unless(level.isPresent(), HEADING.at(FormatLevel.NEWEST) + " at most", format);
-            in.useLevel(level.orElseThrow());
-            State state = new State(
-                    in.level(),
-                    header.number(),
-                    Tables.read(in),
-                    Versions.read(in),
-                    Claims.read(in),
-                    Pins.read(in),
-                    Horizon.read(in),
-                    Outcomes.read(in),
-                    Access.read(in),
-                    Restores.read(in),
-                    Budgets.read(in),
-                    Backups.read(in));
-            in.finish();
-            runner.accept(checksOf(state));
-            return new Catalog(state);
-        } catch (CatalogException | IllegalArgumentException e) {
-            throw new BrokenInvariant("the snapshot cannot be decoded: " + e.getMessage(), e);
-        }
+    /** Reads on after the heading. Checking a large catalog takes as long as decoding it, so the runner may use several threads. */
+    static Catalog read(FrameReader in, String format, ByteReader header, Consumer<List<Runnable>> runner)
+            throws IOException {
+        Optional<FormatLevel> level = HEADING.levelIn(format);
+        BrokenInvariant.unless(level.isPresent(), HEADING.at(FormatLevel.NEWEST) + " at most", format);
+        in.useLevel(level.orElseThrow());
+        State state = readAfterTables(in, header.number(), Tables.read(in));
+        runner.accept(checksOf(state, name -> true));
+        return new Catalog(state);
     }
 
-    private static List<Runnable> checksOf(State state) {
+    static State readAfterTables(FrameReader in, long clockMs, Tables tables) throws IOException {
+        State state = new State(
+                in.level(),
+                clockMs,
+                tables,
+                Versions.read(in),
+                Claims.read(in),
+                Pins.read(in),
+                Horizon.read(in),
+                Outcomes.read(in),
+                Access.read(in),
+                Restores.read(in),
+                Budgets.read(in),
+                Backups.read(in));
+        in.finish();
+        return state;
+    }
+
+    /** @param inspected whether to look into the table of that name */
+    static List<Runnable> checksOf(State state, Predicate<TableName> inspected) {
         List<Runnable> checks = new ArrayList<>();
         checks.add(() -> verifyRetention(state));
-        state.tables().names().forEach(name -> checks.add(() -> verifyTable(state, name)));
-        state.claims().all().forEach(claim -> checks.add(() -> verifyClaim(state, claim)));
+        state.tables()
+                .names()
+                .forEach(name -> checks.add(() -> {
+                    if (inspected.test(name)) {
+                        verifyTable(state, name);
+                    }
+                }));
+        state.claims().all().forEach(claim -> checks.add(() -> verifyClaim(state, claim, inspected)));
         return checks;
     }
 
@@ -120,20 +131,26 @@ public final class CatalogSnapshot {
     }
 
     private static void verifyTable(State state, TableName name) {
-        state.tables().verify(name);
-        Table table = state.tables().get(name).table();
+
+        TableState table = state.tables().get(name);
+        state.tables().verify(table);
         BrokenInvariant.unless(
-                table.schema().id() <= table.changedAt() && table.changedAt() <= state.version(),
+                table.schemaId() <= table.changedAt() && table.changedAt() <= state.version(),
                 "no future version",
                 name);
     }
 
-    private static void verifyClaim(State state, Claim claim) {
+    private static void verifyClaim(State state, Claim claim, Predicate<TableName> inspected) {
         state.claims().verify(claim);
-        TableState table = state.tables().find(claim.table());
+        TableName name = claim.table();
         BrokenInvariant.unless(
-                table != null
-                        && table.table().find(claim.source()).isPresent()
+                state.tables().idOf(name) != 0
+                        && (!inspected.test(name)
+                                || state.tables()
+                                        .get(name)
+                                        .table()
+                                        .find(claim.source())
+                                        .isPresent())
                         && claim.expiresAtMs() > state.clockMs(),
                 "a live claim on an attached source",
                 claim);

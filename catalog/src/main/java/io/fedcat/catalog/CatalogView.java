@@ -1,6 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.Clock;
@@ -30,9 +31,14 @@ public sealed interface CatalogView permits Catalog, CachedCatalog {
     /** Whether {@link #find} and {@link #cut} may be asked about this name. */
     boolean covers(TableName name);
 
-    /** The table as it is now, or null if there is none. It is the same instance until the table changes. */
+    /** The table as it is now, or null if there is none. A packed one is built anew for each call. */
     @Nullable
     Table find(TableName name);
+
+    /** The table if it is kept as its bytes, from which a cut is quickest to serve, and otherwise null. */
+    default @Nullable PackedTable findPacked(TableName name) {
+        return null;
+    }
 
     Cut cut(List<TableName> names);
 

@@ -13,7 +13,6 @@ import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Departures;
-import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
@@ -74,8 +73,8 @@ record State(
     }
 
     private boolean wasRestored(TableName name) {
-        TableState live = tables.find(name);
-        return live != null && live.table().id() < restores.lastVersion();
+        long id = tables.idOf(name);
+        return id != 0 && id < restores.lastVersion();
     }
 
     /** Moves the clock forward, never back, and ends what has expired by then. */
@@ -122,7 +121,8 @@ record State(
                 level,
                 clockMs,
                 tables.identified(tick.candidateId())
-                        .forgetOld(horizon.version(), moved.version(), clockMs, backups.pauseAt(moved.version())),
+                        .forgetOld(horizon.version(), moved.version(), clockMs, backups.pauseAt(moved.version()))
+                        .packingIdle(moved.withoutPins(), level),
                 kept,
                 claims,
                 pins,

@@ -11,6 +11,7 @@ import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SchemaEdit;
@@ -103,7 +104,10 @@ class CatalogSnapshotTest {
         Source backward =
                 f.table().source("log").with(new LaneBounds(LaneVector.of(5), LaneVector.of(4), LaneVector.EMPTY));
 
-        assertBroken(with(state.tables().changed(state.tables().get(EVENTS).with(backward))), "start after its end");
+        TableState sound = state.tables().get(EVENTS);
+        assertBroken(
+                with(state.tables().changed(EVENTS, sound, sound.with(backward), state.version(), state.level())),
+                "start after its end");
         assertBroken(with(Tables.EMPTY), "a live claim on an attached source");
         assertBroken(
                 Snapshots.of(

@@ -13,6 +13,10 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
@@ -21,7 +25,14 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RenewClaims;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -110,6 +121,51 @@ class SnapshotsIT {
             traffic.awaitProgress(cluster.nodes());
         }
         traffic.finish();
+    }
+
+    @Test
+    void snapshotsShareTheirTablesUntilThatPartIsFoundDamaged() throws IOException {
+        LocalCluster cluster = testbed.cluster(3);
+        FedcatClient client = testbed.client(cluster);
+        Events events = Events.create(client, 2);
+        List<ColumnSpec> columns = List.of(new ColumnSpec("id", ColumnType.parse("long"), true));
+        List<Change> many = IntStream.range(0, 1000)
+                .<Change>mapToObj(i -> new CreateTable(
+                        new TableName("many", "t" + i), columns, List.of(SourceSpec.log("log", "/log" + i, 2))))
+                .toList();
+        client.submit(new Commit("maker", many)).join().orThrow();
+        LocalNode emptied = cluster.followers().get(0);
+        emptied.kill();
+        LocalNode leader = cluster.leader();
+        Path part = tablesInNewSnapshot(client, leader);
+        Object file = Files.getAttribute(part, "unix:ino");
+        events.fillLog(100);
+        part = tablesInNewSnapshot(client, leader);
+        assertThat(Files.getAttribute(part, "unix:ino")).isEqualTo(file);
+
+        byte[] bytes = Files.readAllBytes(part);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(part, bytes);
+        emptied.wipe();
+        emptied.start();
+        emptied.awaitServing();
+        emptied.kill();
+        emptied.start();
+
+        FedcatClient asked = testbed.client(emptied);
+        assertThat(everythingAbout(events.through(asked))).isEqualTo(everythingAbout(events));
+        assertThat(asked.tables("many", null, 1000).join().tables())
+                .hasSize(1000)
+                .isEqualTo(client.tables("many", null, 1000).join().tables());
+    }
+
+    private static Path tablesInNewSnapshot(FedcatClient client, LocalNode node) throws IOException {
+        client.cluster().snapshot(node.url()).join();
+        try (Stream<Path> files = Files.walk(node.dataDir().resolve("snapshots"))) {
+            return files.filter(file -> file.getFileName().toString().startsWith("tables-"))
+                    .findAny()
+                    .orElseThrow();
+        }
     }
 
     private static List<Object> everythingAbout(Events events) {

@@ -39,7 +39,7 @@ public final class PackedMap {
     }
 
     public void write(ByteWriter out) {
-        out.bytes(Arrays.copyOf(bytes, length)).number(count);
+        out.number(length).raw(bytes, length).number(count);
     }
 
     public int count() {

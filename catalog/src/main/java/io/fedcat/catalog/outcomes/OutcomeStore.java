@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,16 +186,21 @@ final class OutcomeStore {
         return new Answer.Rejected(reason.problem());
     }
 
-    void write(FrameWriter out) throws IOException {
+    /** Oldest first. */
+    Stream<PackedMap> cohorts() {
+        return cohorts.ends().stream().map(end -> Objects.requireNonNull(cohorts.get(end)));
+    }
+
+    void write(FrameWriter out, BiConsumer<ByteWriter, PackedMap> encoder) throws IOException {
         out.item().number(forgottenBelowMs);
         out.items(
                 cohorts.ends(),
-                (item, end) -> Objects.requireNonNull(cohorts.get(end)).write(item.number(end)));
+                (item, end) -> encoder.accept(item.number(end), Objects.requireNonNull(cohorts.get(end))));
     }
 
-    static OutcomeStore read(FrameReader in) throws IOException {
+    static OutcomeStore read(FrameReader in, Function<ByteReader, PackedMap> decoder) throws IOException {
         OutcomeStore read = new OutcomeStore(Cohorts.NONE, 0, 0, in.item().number());
-        for (Map.Entry<Long, PackedMap> each : in.items(item -> Map.entry(item.number(), PackedMap.read(item)))) {
+        for (Map.Entry<Long, PackedMap> each : in.items(item -> Map.entry(item.number(), decoder.apply(item)))) {
             PackedMap cohort = each.getValue();
             read = new OutcomeStore(
                     read.cohorts.plus(each.getKey(), cohort),

@@ -1,13 +1,20 @@
 package io.fedcat.catalog.outcomes;
 
 import io.fedcat.catalog.budget.Capacity;
+import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,12 +117,27 @@ public final class Outcomes {
         return store == null ? ofPins.storeWith(id) : store;
     }
 
+    List<PackedMap> cohorts() {
+        return Stream.of(ofPins, ofOthers)
+                .flatMap(shared -> shared.stores().values().stream())
+                .flatMap(OutcomeStore::cohorts)
+                .toList();
+    }
+
     public void write(FrameWriter out) throws IOException {
-        ofPins.write(out);
-        ofOthers.write(out);
+        write(out, (item, cohort) -> cohort.write(item));
+    }
+
+    void write(FrameWriter out, BiConsumer<ByteWriter, PackedMap> encoder) throws IOException {
+        ofPins.write(out, encoder);
+        ofOthers.write(out, encoder);
     }
 
     public static Outcomes read(FrameReader in) throws IOException {
-        return new Outcomes(SharedOutcomes.read(in), SharedOutcomes.read(in));
+        return read(in, PackedMap::read);
+    }
+
+    static Outcomes read(FrameReader in, Function<ByteReader, PackedMap> decoder) throws IOException {
+        return new Outcomes(SharedOutcomes.read(in, decoder), SharedOutcomes.read(in, decoder));
     }
 }

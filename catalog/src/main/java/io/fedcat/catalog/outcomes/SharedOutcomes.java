@@ -2,6 +2,7 @@ package io.fedcat.catalog.outcomes;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.ByteReader;
@@ -11,6 +12,8 @@ import io.fedcat.model.request.RequestId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -155,19 +158,19 @@ record SharedOutcomes(
                         evicted);
     }
 
-    void write(FrameWriter out) throws IOException {
+    void write(FrameWriter out, BiConsumer<ByteWriter, PackedMap> encoder) throws IOException {
         out.item().number(forgottenBelowMs);
         out.items(stores.keySet(), ByteWriter::text);
         for (OutcomeStore store : stores.values()) {
-            store.write(out);
+            store.write(out, encoder);
         }
         evicted.write(out);
     }
 
-    static SharedOutcomes read(FrameReader in) throws IOException {
+    static SharedOutcomes read(FrameReader in, Function<ByteReader, PackedMap> decoder) throws IOException {
         SharedOutcomes read = forgottenBelow(in.item().number());
         for (String principal : in.items(ByteReader::text)) {
-            OutcomeStore store = OutcomeStore.read(in);
+            OutcomeStore store = OutcomeStore.read(in, decoder);
             read = read.with(principal, store);
             for (long cohortEnd : store.cohortEnds()) {
                 read = read.withOwner(cohortEnd, principal);

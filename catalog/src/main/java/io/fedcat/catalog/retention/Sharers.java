@@ -5,9 +5,11 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,7 +20,6 @@ import java.util.stream.Stream;
 public final class Sharers {
     private Sharers() {}
 
-    /** It looks at every table, unless this one has no log with an identity. */
     public static List<Retention.Sharer> of(Table table, Tables all) {
         Set<String> identities =
                 table.sources().stream().flatMap(Sharers::identityOf).collect(Collectors.toSet());
@@ -26,7 +27,10 @@ public final class Sharers {
             return List.of();
         }
         List<Retention.Sharer> sharers = new ArrayList<>();
-        all.list(null, null).filter(other -> other.id() != table.id()).forEach(other -> {
+        Set<TableName> names = new TreeSet<>();
+        identities.forEach(identity -> names.addAll(all.perhapsWithLog(identity)));
+        names.remove(table.name());
+        names.stream().map(name -> all.get(name).table()).forEach(other -> {
             for (Source source : other.sources()) {
                 // One that has published nothing need have no hold yet, and is told what is gone when it takes one.
                 identityOf(source)

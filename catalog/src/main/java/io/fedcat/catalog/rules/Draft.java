@@ -182,11 +182,8 @@ final class Draft {
             Touched change = each.getValue();
             Table before = change.before == null ? null : change.before.table();
             TableState after = change.after == null ? null : stamped(change.after);
-            if (after == null) {
-                tables = tables.dropped(name, version);
-            } else {
-                tables = before == null ? tables.created(after) : tables.changed(after);
-            }
+            // The table's own name, so that the request's copy of it is garbage.
+            tables = tables.changed(after == null ? name : after.name(), change.before, after, version, level());
             if (before != null && (after == null || after.table().schema().id() == version)) {
                 Table left = after == null ? null : after.table();
                 // A mover whose claim lives on may yet write to a file store that is attached in the same place.

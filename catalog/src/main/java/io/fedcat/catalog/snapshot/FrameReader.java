@@ -51,8 +51,10 @@ public final class FrameReader {
         return items;
     }
 
-    public void finish() throws IOException {
+    /** @return the checksum of all the items */
+    public int finish() throws IOException {
         BrokenInvariant.unless(item().remaining() == 0, "nothing after the last item", "the snapshot");
+        return (int) checksum.getValue();
     }
 
     private byte[] nextFrame() throws IOException {

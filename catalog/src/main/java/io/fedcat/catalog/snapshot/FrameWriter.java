@@ -19,7 +19,8 @@ public final class FrameWriter {
     private final DataOutputStream stream;
     private final CRC32C checksum = new CRC32C();
     private final FormatLevel level;
-    private ByteWriter frame;
+    private final ByteWriter frame;
+    private long written;
 
     public FrameWriter(OutputStream stream) {
         this(stream, FormatLevel.NEWEST);
@@ -51,20 +52,27 @@ public final class FrameWriter {
         }
     }
 
-    public void finish() throws IOException {
+    /** How many bytes the items so far take. */
+    public long size() {
+        return written + frame.size();
+    }
+
+    /** @return the checksum of all the items */
+    public int finish() throws IOException {
         if (frame.size() > 0) {
             endFrame();
         }
         endFrame();
         stream.flush();
+        return (int) checksum.getValue();
     }
 
     private void endFrame() throws IOException {
-        byte[] bytes = frame.toArray();
-        checksum.update(bytes);
-        stream.writeInt(bytes.length);
-        stream.write(bytes);
+        checksum.update(frame.array(), 0, frame.size());
+        stream.writeInt(frame.size());
+        stream.write(frame.array(), 0, frame.size());
         stream.writeInt((int) checksum.getValue());
-        frame = new ByteWriter().at(level);
+        written += frame.size();
+        frame.clear().at(level);
     }
 }

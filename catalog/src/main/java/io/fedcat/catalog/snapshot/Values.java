@@ -31,10 +31,10 @@ public final class Values {
         return new Claim(
                 in.number(),
                 TableName.read(in),
-                in.text(),
-                ClaimKind.valueOf(in.text()),
+                in.commonText(),
+                ClaimKind.valueOf(in.commonText()),
                 new LaneSet(in.list(run -> new LaneSet.Run(readLane(run), readLane(run)))),
-                in.text(),
+                in.commonText(),
                 in.number(),
                 in.number(),
                 readPrincipal(in));
@@ -54,7 +54,7 @@ public final class Values {
     }
 
     public static @Nullable String readPrincipal(ByteReader in) {
-        String principal = in.text();
+        String principal = in.commonText();
         return principal.isEmpty() ? null : principal;
     }
 

@@ -1,6 +1,8 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.budget.Shares;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
@@ -8,6 +10,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.ManifestList;
 import io.fedcat.model.table.Source;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -63,6 +66,15 @@ record TableCharges(Shares definitions, Shares workingState) {
                         lanes -> ROW_LANE_BYTES * lanes.byId().size() + STAIR_BYTES * lanes.stairs())
                 + change.in(TableState::progress, TableCharges::bytesOf);
         return new TableCharges(definitions.plus(namespace, defined), workingState.plus(namespace, working));
+    }
+
+    void write(FrameWriter out) throws IOException {
+        definitions.write(out);
+        workingState.write(out);
+    }
+
+    static TableCharges read(FrameReader in) throws IOException {
+        return new TableCharges(Shares.read(in), Shares.read(in));
     }
 
     private static long definitionOf(Source source) {

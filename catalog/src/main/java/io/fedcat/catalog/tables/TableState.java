@@ -43,8 +43,11 @@ public record TableState(
         Progress progress,
         Tally tally,
         TreePMap<String, Long> attachedAt,
-        RetiredKeys retiredKeys) {
+        RetiredKeys retiredKeys)
+        implements KeptTable {
     private static final long LANE_BYTES = 3L * Long.BYTES;
+
+    private static final int FEW = 32;
 
     public record LaneId(String source, int lane) {}
 
@@ -60,6 +63,47 @@ public record TableState(
                 Tally.NONE,
                 TreePMap.empty(),
                 RetiredKeys.NONE);
+    }
+
+    @Override
+    public TableState unpacked() {
+        return this;
+    }
+
+    @Override
+    public TableName name() {
+        return table.name();
+    }
+
+    @Override
+    public long id() {
+        return table.id();
+    }
+
+    @Override
+    public long changedAt() {
+        return table.changedAt();
+    }
+
+    @Override
+    public long schemaId() {
+        return table.schema().id();
+    }
+
+    /** Whether all that the rules keep beside the table is quick to decode. */
+    boolean hasLittleBesideTable() {
+        return rowLanes.stairs()
+                                + rowLanes.byId().size()
+                                + marks.size()
+                                + detachedRowStores.size()
+                                + retiredKeys.columns().size()
+                                + progress.finishes().latest().size()
+                                + tally.backedUp().size()
+                        <= FEW
+                && progress.notes().isEmpty()
+                && intake.detached().isEmpty()
+                && intake.formerKeys().size() <= FEW
+                && marks.values().stream().allMatch(own -> own.byFirstColumn().size() <= FEW);
     }
 
     public TableState with(Table changed) {
@@ -260,6 +304,10 @@ public record TableState(
 
     void write(ByteWriter out) {
         TableDelta.write(TableName.write(out, table.name()), TableDelta.blank(table.name()), table);
+        writeBesideTable(out);
+    }
+
+    void writeBesideTable(ByteWriter out) {
         out.number(lastColumnId)
                 .list(List.copyOf(detachedRowStores), ByteWriter::text)
                 .number(rowLanes.byId().size());
@@ -276,8 +324,13 @@ public record TableState(
     }
 
     static TableState read(ByteReader in) {
+        return read(in, TableDelta.blank(TableName.read(in)));
+    }
+
+    /** Reads the table as its difference from {@code base}, and then what stands beside it. */
+    static TableState read(ByteReader in, Table base) {
         TableState state = new TableState(
-                TableDelta.read(in, TableDelta.blank(TableName.read(in))),
+                TableDelta.read(in, base),
                 in.upTo(Integer.MAX_VALUE),
                 RowLanes.NONE,
                 TreePSet.from(in.list(ByteReader::text)),

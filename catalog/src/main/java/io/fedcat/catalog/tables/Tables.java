@@ -1,11 +1,10 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.budget.Use;
-import io.fedcat.catalog.collections.HashTrie;
-import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -15,24 +14,23 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
 /** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
 public final class Tables {
-    public static final Tables EMPTY = new Tables(
-            CatalogId.NONE, HashTrie.empty(), TreePSet.empty(), Tombstones.NONE, Departures.NONE, 0, TableCharges.NONE);
+    public static final Tables EMPTY =
+            new Tables(CatalogId.NONE, LiveTables.NONE, Tombstones.NONE, Departures.NONE, 0, TableCharges.NONE);
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
 
     private final CatalogId catalogId;
-    private final HashTrie<TableName, TableState> live;
-    private final TreePSet<TableName> names;
+    private final LiveTables live;
     private final Tombstones dropped;
     private final Departures departures;
     private final long lastId;
@@ -40,15 +38,14 @@ public final class Tables {
 
     private Tables(
             CatalogId catalogId,
-            HashTrie<TableName, TableState> live,
-            TreePSet<TableName> names,
+            LiveTables live,
             Tombstones dropped,
             Departures departures,
             long lastId,
             TableCharges charges) {
         this.catalogId = catalogId;
         this.live = live;
-        this.names = names;
+
         this.dropped = dropped;
         this.departures = departures;
         this.lastId = lastId;
@@ -62,21 +59,53 @@ public final class Tables {
 
     /** Gives the catalog an id, unless it has one. */
     public Tables identified(CatalogId id) {
-        return catalogId.equals(CatalogId.NONE)
-                ? new Tables(id, live, names, dropped, departures, lastId, charges)
-                : this;
+        return catalogId.equals(CatalogId.NONE) ? new Tables(id, live, dropped, departures, lastId, charges) : this;
     }
 
+    /** A packed table is unpacked anew for each call. */
     public @Nullable TableState find(TableName name) {
-        return live.get(name);
+        KeptTable found = live.byName().get(name);
+        return found == null ? null : found.unpacked();
+    }
+
+    /** Likewise, without what only the rules need. */
+    public @Nullable Table findTable(TableName name) {
+        KeptTable found = live.byName().get(name);
+        return found == null ? null : tableOf(found);
+    }
+
+    public @Nullable PackedTable findPacked(TableName name) {
+        return live.byName().get(name) instanceof PackedTable packed ? packed : null;
+    }
+
+    /** It is 0 if no table has that name. */
+    public long idOf(TableName name) {
+        KeptTable found = live.byName().get(name);
+        return found == null ? 0 : found.id();
+    }
+
+    /** Visits the tables whose last change came after a version, in no useful order. It unpacks no other. */
+    public void forEachChangedAfter(long version, Consumer<Table> visitor) {
+        live.byName().forEach((name, table) -> {
+            if (table.changedAt() > version) {
+                visitor.accept(tableOf(table));
+            }
+        });
+    }
+
+    /** The names of the tables that have a log of this identity, and rarely of others. */
+    public Set<TableName> perhapsWithLog(String identity) {
+        return live.logUsers().perhapsOf(identity);
+    }
+
+    private static Table tableOf(KeptTable kept) {
+        return kept instanceof PackedTable packed
+                ? packed.table()
+                : kept.unpacked().table();
     }
 
     public TableState get(TableName name) {
-        TableState found = live.get(name);
-        if (found == null) {
-            throw unknown(name);
-        }
-        return found;
+        return live.get(name).unpacked();
     }
 
     public static CatalogException unknown(TableName name) {
@@ -84,7 +113,7 @@ public final class Tables {
     }
 
     public int size() {
-        return names.size();
+        return live.names().size();
     }
 
     /** The memory that schemas, sources, lanes, tombstones and departed sources take. */
@@ -130,7 +159,7 @@ public final class Tables {
     }
 
     private TableCharges chargesOf(TableName name) {
-        return TableCharges.NONE.changed(name.namespace(), null, live.get(name));
+        return TableCharges.NONE.changed(name.namespace(), null, find(name));
     }
 
     /** Those that have tables. */
@@ -145,14 +174,14 @@ public final class Tables {
 
     /** Whether a table has this name, or had it at a version that is still known. */
     public boolean hasHistory(TableName name) {
-        return live.get(name) != null || dropped.versionOf(name).isPresent();
+        return idOf(name) != 0 || dropped.versionOf(name).isPresent();
     }
 
     /** The version of the last commit to a table of this name, whether it is live or dropped. */
     public long lastChange(TableName name) {
-        TableState found = live.get(name);
+        KeptTable found = live.byName().get(name);
         if (found != null) {
-            return found.table().changedAt();
+            return found.changedAt();
         }
         return dropped.versionOf(name).orElseThrow(() -> unknown(name));
     }
@@ -167,43 +196,29 @@ public final class Tables {
 
     /** The tables whose names follow {@code after}, in order. */
     public Stream<Table> list(@Nullable String namespace, @Nullable TableName after) {
-        TreePSet<TableName> rest = after == null ? names : names.tailSet(after, false);
+        TreePSet<TableName> rest = after == null ? live.names() : live.names().tailSet(after, false);
         if (namespace != null) {
             rest = rest.tailSet(new TableName(namespace, FIRST_NAME), true);
         }
         return rest.stream()
-                .map(name -> get(name).table())
+                .map(name -> tableOf(live.get(name)))
                 .takeWhile(
                         table -> namespace == null || table.name().namespace().equals(namespace));
     }
 
-    public Tables changed(TableState state) {
-        TableName name = state.table().name();
+    /**
+     * @param before as {@link #find} gave it, and so null if the commit creates the table
+     * @param after null if it drops the table
+     */
+    public Tables changed(
+            TableName name, @Nullable TableState before, @Nullable TableState after, long version, FormatLevel level) {
         return new Tables(
                 catalogId,
-                live.plus(name, state),
-                names,
-                dropped,
+                live.changed(name, before, after, level),
+                after == null ? dropped.plus(name, version) : before == null ? dropped.minus(name) : dropped,
                 departures,
-                Math.max(lastId, state.table().id()),
-                charges.changed(name.namespace(), live.get(name), state));
-    }
-
-    public Tables created(TableState state) {
-        TableName name = state.table().name();
-        return new Tables(catalogId, live, names.plus(name), dropped.minus(name), departures, lastId, charges)
-                .changed(state);
-    }
-
-    public Tables dropped(TableName name, long version) {
-        return new Tables(
-                catalogId,
-                live.minus(name),
-                names.minus(name),
-                dropped.plus(name, version),
-                departures,
-                lastId,
-                charges.changed(name.namespace(), live.get(name), null));
+                after == null ? lastId : Math.max(lastId, after.id()),
+                charges.changed(name.namespace(), before, after));
     }
 
     public Departures departures() {
@@ -211,16 +226,22 @@ public final class Tables {
     }
 
     public Tables with(Departures more) {
-        return new Tables(catalogId, live, names, dropped, more, lastId, charges);
+        return new Tables(catalogId, live, dropped, more, lastId, charges);
     }
 
     /** The tables with which a restored catalog begins at this version. New ones get higher ids. */
     public Tables restoredAt(long version) {
-        List<TableState> states = names.stream()
+        List<KeptTable> restored = live.names().stream()
                 .map(this::get)
                 .map(state -> state.with(state.tally().afterRestore(version, state.table())))
+                .map(state -> PackedTable.ifSmall(state, FormatLevel.NEWEST))
                 .toList();
-        return new Tables(catalogId, byName(states), names, dropped, departures, version, charges);
+        return new Tables(catalogId, LiveTables.of(restored, Tables::inTurn), dropped, departures, version, charges);
+    }
+
+    /** Packs a few of the tables that have not changed since that version. */
+    public Tables packingIdle(long version, FormatLevel level) {
+        return new Tables(catalogId, live.packingIdle(version, level), dropped, departures, lastId, charges);
     }
 
     public Tables forgetOld(long formerHorizon, long horizon, long clockMs, boolean collectionPaused) {
@@ -228,7 +249,6 @@ public final class Tables {
         return new Tables(
                 catalogId,
                 live,
-                names,
                 dropped.forgetBelow(horizon),
                 collectionPaused ? passed : passed.forgetOld(horizon, clockMs),
                 lastId,
@@ -237,7 +257,14 @@ public final class Tables {
 
     public void write(FrameWriter out) throws IOException {
         out.item().number(catalogId.bits()).number(lastId);
-        out.items(names, (item, name) -> get(name).write(item));
+        out.items(live.names(), (item, name) -> {
+            KeptTable table = live.get(name);
+            if (table instanceof PackedTable packed) {
+                packed.write(item);
+            } else {
+                table.unpacked().write(item);
+            }
+        });
         dropped.write(out);
         departures.write(out);
     }
@@ -246,37 +273,57 @@ public final class Tables {
         ByteReader head = in.item();
         CatalogId catalogId = new CatalogId(head.number());
         long lastId = head.number();
-        List<TableState> states = in.items(TableState::read);
-        List<TableName> names = new ArrayList<>(states.size());
+        List<KeptTable> tables = new ArrayList<>();
         TableCharges charges = TableCharges.NONE;
-        for (TableState state : states) {
-            names.add(state.table().name());
-            charges = charges.changed(state.table().name().namespace(), null, state);
+        for (long left = in.item().number(); left > 0; left--) {
+            TableState state = TableState.read(in.item());
+            charges = charges.changed(state.name().namespace(), null, state);
+            tables.add(PackedTable.ifSmall(state, in.level().max(FormatLevel.OLDEST)));
         }
         return new Tables(
                 catalogId,
-                byName(states),
-                InOrder.treeOf(names, Comparator.naturalOrder()),
+                LiveTables.of(tables, Tables::inTurn),
                 Tombstones.read(in),
                 Departures.read(in),
                 lastId,
                 charges);
     }
 
-    private static HashTrie<TableName, TableState> byName(List<TableState> states) {
-        HashTrie.Editor<TableName, TableState> live = EMPTY.live.edit();
-        states.forEach(state -> live.set(state.table().name(), state));
-        return live.build();
+    LiveTables live() {
+        return live;
+    }
+
+    Tables with(LiveTables tables) {
+        return new Tables(catalogId, tables, dropped, departures, lastId, charges);
+    }
+
+    /** The charges are among it, since finding them again would unpack every table. */
+    void writeAllButLive(FrameWriter out) throws IOException {
+        out.item().number(catalogId.bits()).number(lastId);
+        dropped.write(out);
+        departures.write(out);
+        charges.write(out);
+    }
+
+    static Tables readAllButLive(FrameReader in) throws IOException {
+        ByteReader head = in.item();
+        CatalogId catalogId = new CatalogId(head.number());
+        long lastId = head.number();
+        return new Tables(
+                catalogId, LiveTables.NONE, Tombstones.read(in), Departures.read(in), lastId, TableCharges.read(in));
     }
 
     /** Checks what {@link #read} does not. It looks at every column and lane of the table. */
-    public void verify(TableName name) {
-        TableState state = get(name);
+    public void verify(TableState state) {
         state.verify();
-        BrokenInvariant.unless(state.table().id() <= lastId, "an id that was issued", name);
+        BrokenInvariant.unless(state.table().id() <= lastId, "an id that was issued", state.name());
     }
 
     public Collection<TableName> names() {
-        return names;
+        return live.names();
+    }
+
+    private static void inTurn(List<Runnable> tasks) {
+        tasks.forEach(Runnable::run);
     }
 }

@@ -83,6 +83,16 @@ public final class ByteReader {
         return new String(bytes, position - length, length, UTF_8);
     }
 
+    /**
+     * A text that thousands of values repeat, such as the name of a namespace or a source. They then mostly share one string, which
+     * stays in the processor's cache.
+     */
+    public String commonText() {
+        int length = length();
+        position += length;
+        return CommonTexts.of(bytes, position - length, position);
+    }
+
     /** Reads a client's text, which is {@code malformed} unless it is valid UTF-8. */
     public String strictText() {
         int length = length();

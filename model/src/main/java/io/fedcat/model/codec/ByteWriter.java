@@ -81,9 +81,14 @@ public final class ByteWriter {
     }
 
     public ByteWriter raw(byte[] value) {
-        reserve(value.length);
-        System.arraycopy(value, 0, bytes, size, value.length);
-        size += value.length;
+        return raw(value, value.length);
+    }
+
+    /** The first so many bytes. */
+    public ByteWriter raw(byte[] value, int length) {
+        reserve(length);
+        System.arraycopy(value, 0, bytes, size, length);
+        size += length;
         return this;
     }
 

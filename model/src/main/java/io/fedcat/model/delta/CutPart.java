@@ -32,8 +32,13 @@ public enum CutPart {
         return out.toArray();
     }
 
+    /** Writes what comes before the difference. */
+    public ByteWriter writeKind(ByteWriter out) {
+        return out.number(ALL.indexOf(this));
+    }
+
     void write(ByteWriter out, Table held, Table table) {
-        out.number(ALL.indexOf(this));
+        writeKind(out);
         if (this != ABSENT && this != UNCHANGED) {
             TableDelta.write(out, base(held), table);
         }

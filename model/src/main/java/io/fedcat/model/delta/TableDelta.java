@@ -139,7 +139,7 @@ public final class TableDelta {
     }
 
     private static Source readStore(ByteReader in) {
-        String name = in.text();
+        String name = in.commonText();
         SourceKind kind = in.oneOf(KINDS);
         String location = in.text();
         int fieldOffset = in.upTo(Integer.MAX_VALUE);

@@ -25,7 +25,7 @@ public record TableName(String namespace, String name) implements Comparable<Tab
     }
 
     public static TableName read(ByteReader in) {
-        return new TableName(in.text(), in.text());
+        return new TableName(in.commonText(), in.text());
     }
 
     public static ByteWriter write(ByteWriter out, TableName table) {

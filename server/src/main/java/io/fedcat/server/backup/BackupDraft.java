@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.fedcat.server.query.Payload;
 import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.storage.PacedOutput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,7 +34,7 @@ public final class BackupDraft implements AutoCloseable {
     /** Writes, syncs and reads back. It compares checksums and decodes nothing, since a voter has no room for a second catalog. */
     public void write(Payload backup) throws IOException {
         CRC32C written = new CRC32C();
-        try (OutputStream out = new CheckedOutputStream(Files.newOutputStream(file), written)) {
+        try (OutputStream out = new CheckedOutputStream(new PacedOutput(file), written)) {
             backup.writeTo(out);
         }
         DataDirectory.sync(file);

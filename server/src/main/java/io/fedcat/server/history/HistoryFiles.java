@@ -73,6 +73,11 @@ public final class HistoryFiles implements HistoryArchive {
         }
     }
 
+    /** Whether a file of a snapshot is one of these. */
+    public static boolean isHistory(String name) {
+        return name.startsWith(SegmentFile.PREFIX);
+    }
+
     /**
      * Starts to write the segments that are newly sealed, and returns the same catalog without the heap's copy of those that
      * have been written. The apply thread calls it after each entry. It never waits for the disk.

@@ -25,11 +25,13 @@ import java.util.zip.CheckedOutputStream;
  * checked with two small reads, and nothing about the file needs to stay in memory.
  */
 record SegmentFile(Segment segment, Path path) {
+    static final String PREFIX = "history-";
+
     private static final int INDEX_ENTRY_BYTES = 2 * Integer.BYTES;
     private static final int BUFFER_BYTES = 256 << 10;
 
     static SegmentFile in(Path directory, Segment segment) {
-        return new SegmentFile(segment, directory.resolve("history-" + segment.first() + "-" + segment.last()));
+        return new SegmentFile(segment, directory.resolve(PREFIX + segment.first() + "-" + segment.last()));
     }
 
     /** Returns once the contents are durable. */

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
@@ -149,7 +150,15 @@ abstract class BinaryCut implements Read {
         int start = out.size();
         writeHead(fresh, out);
         for (Wanted each : wanted) {
-            encoded.writeBinary(fresh.find(each.table()), each.held(), out, memory());
+            PackedTable packed = fresh.findPacked(each.table());
+            if (packed == null) {
+                encoded.writeBinary(fresh.find(each.table()), each.held(), out, memory());
+            } else {
+                if (packed.changedAt() != each.held()) {
+                    memory().growTo((long) out.size() + packed.cutBytes());
+                }
+                packed.writeCut(each.held(), out);
+            }
         }
         served.accept(out.size() - start);
     }

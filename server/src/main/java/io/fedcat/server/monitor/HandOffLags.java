@@ -1,6 +1,5 @@
 package io.fedcat.server.monitor;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.collectingAndThen;
@@ -8,9 +7,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.fedcat.catalog.Catalog;
-import io.fedcat.model.Limits;
 import io.fedcat.model.report.Activity;
-import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -22,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +33,18 @@ public final class HandOffLags {
     /** So that many tables are looked at less often, rather than at more cost. */
     private static final int REST_PER_WORK = 200;
 
-    private record Seen(TableName name, long changedAt, List<SourceLag> sources) {}
+    /** It comes before the longest rest, so a million tables are looked at every few minutes. */
+    private static final int LEAST_REST_PER_WORK = 20;
+
+    private record Seen(TableName name, List<SourceLag> sources) {}
 
     /** By the table's id, since a name can come back. */
     private final Map<Long, Seen> tables = new ConcurrentHashMap<>();
 
     private volatile Map<SourceKind, HandOffBacklog> arrears = Map.of();
+
+    private @Nullable CatalogTag lookedAtTag;
+    private long lookedAtVersion;
 
     /** @param afterEach runs after each look, and shares its pacing */
     void watch(Supplier<Catalog> catalog, Consumer<Catalog> afterEach) {
@@ -55,11 +58,15 @@ public final class HandOffLags {
                 0);
     }
 
-    List<Activity.Lag> of(long tableId, long nowMs) {
-        return Stream.ofNullable(tables.get(tableId))
-                .flatMap(seen -> seen.sources.stream())
-                .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
-                .toList();
+    List<Activity.Lag> of(Table table, long nowMs) {
+        Seen seen = tables.get(table.id());
+        if (seen == null && table.sources().size() < 2) {
+            return List.of();
+        }
+        return (seen == null ? see(table, null, nowMs) : seen)
+                .sources.stream()
+                        .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
+                        .toList();
     }
 
     /** The lag of a source's worst lane. */
@@ -74,26 +81,21 @@ public final class HandOffLags {
     }
 
     private void look(Catalog catalog) {
-        TableName after = null;
-        TableList page;
-        do {
-            page = catalog.tables(null, after, Limits.PAGE_SIZE);
-            for (TableList.Entry entry : page.tables()) {
-                after = entry.name();
-                Seen before = tables.get(entry.id());
-                // The rows of a table with one source have nowhere to go.
-                if (entry.sources() < 2) {
-                    tables.remove(entry.id());
-                } else if (before == null || before.changedAt != entry.changedAt()) {
-                    Table table = requireNonNull(catalog.find(entry.name()));
-                    tables.put(entry.id(), see(table, before, catalog.clock().clockMs()));
-                }
+        long nowMs = catalog.clock().clockMs();
+        // A founder of a restored cluster may take over another's catalog, whose versions are not its own.
+        catalog.forEachTableChangedAfter(catalog.tag().equals(lookedAtTag) ? lookedAtVersion : 0, table -> {
+            Seen seen = see(table, tables.get(table.id()), nowMs);
+            // The rows of a table with one source have nowhere to go. Most tables of a large catalog hold none that
+            // wait.
+            if (table.sources().size() < 2 || seen.sources.stream().allMatch(lag -> lag.positions() == 0)) {
+                tables.remove(table.id());
+            } else {
+                tables.put(table.id(), seen);
             }
-        } while (page.more());
-        tables.entrySet().removeIf(each -> {
-            Table table = catalog.find(each.getValue().name);
-            return table == null || table.id() != each.getKey();
         });
+        lookedAtTag = catalog.tag();
+        lookedAtVersion = catalog.version();
+        tables.entrySet().removeIf(each -> catalog.idOf(each.getValue().name) != each.getKey());
         arrears = tables.values().stream()
                 .flatMap(seen -> seen.sources.stream())
                 .filter(lag -> lag.positions() > 0)
@@ -107,7 +109,11 @@ public final class HandOffLags {
             keepLooking(thread, look, System.nanoTime() - began);
         };
         thread.schedule(
-                next, Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_PER_WORK * lastWorkNanos)), NANOSECONDS);
+                next,
+                Math.max(
+                        LEAST_REST_PER_WORK * lastWorkNanos,
+                        Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_PER_WORK * lastWorkNanos))),
+                NANOSECONDS);
     }
 
     private static Seen see(Table table, @Nullable Seen before, long nowMs) {
@@ -115,7 +121,7 @@ public final class HandOffLags {
                 .filter(source -> source.kind() != SourceKind.FILES)
                 .map(source -> SourceLag.of(table.name(), source, find(before, source.name()), nowMs))
                 .toList();
-        return new Seen(table.name(), table.changedAt(), sources);
+        return new Seen(table.name(), sources);
     }
 
     private static @Nullable SourceLag find(@Nullable Seen seen, String source) {

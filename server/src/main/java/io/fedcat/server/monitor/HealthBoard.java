@@ -1,7 +1,6 @@
 package io.fedcat.server.monitor;
 
 import io.fedcat.catalog.Catalog;
-import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.report.HealthList;
@@ -118,15 +117,8 @@ public final class HealthBoard {
     void look(Catalog catalog) {
         reports.values().removeIf(received -> !received.isFresh());
         HealthSummary next = new HealthSummary();
-        TableName after = null;
-        HealthList page;
-        do {
-            page = of(catalog, catalog.tables(null, after, Limits.PAGE_SIZE));
-            for (TableHealth table : page.tables()) {
-                next.add(table);
-                after = table.name();
-            }
-        } while (page.more());
+        catalog.forEachTableChangedAfter(0, table -> next.add(judge(catalog, table)));
+        next.finish();
         summary = next;
     }
 

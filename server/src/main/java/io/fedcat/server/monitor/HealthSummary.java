@@ -6,6 +6,7 @@ import io.fedcat.model.report.TableHealth.Status;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -43,6 +44,11 @@ public final class HealthSummary {
             keepWorst(publishLags, new Lag(table.name(), source.name(), source.publishLagMs()));
             keepWorst(overdueHandOffs, new Lag(table.name(), source.name(), source.overdueMs()));
         }
+    }
+
+    /** Puts the names in order, once all have been added. */
+    void finish() {
+        troubled.values().forEach(Collections::sort);
     }
 
     public long count(Status status) {

@@ -22,7 +22,7 @@ public record TableMonitor(HandOffLags lags, HealthBoard health, Refusals refusa
         long nowMs = catalog.clock().clockMs();
         return new Activity(
                 nowMs,
-                lags.of(table.id(), nowMs),
+                lags.of(table, nowMs),
                 refusals.of(name, other -> asker.has(Privilege.READ, other)),
                 health.judge(catalog, table));
     }

@@ -78,7 +78,7 @@ public final class RaftNode {
     public static RaftNode start(
             NodeConfig config, DataDirectory directory, DiskState disk, RejoinGate gate, Peers peers)
             throws IOException {
-        SnapshotLoader loader = new SnapshotLoader(directory.subdirectory(SNAPSHOTS));
+        SnapshotFiles files = new SnapshotFiles(directory.subdirectory(SNAPSHOTS));
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
         // It reads a snapshot into a buffer that grows by this much. At its default of 1 KiB that sent 6 MB a second.
         System.setProperty("jraft.byte_buf.size", Integer.toString(BYTES_PER_MESSAGE));
@@ -97,13 +97,13 @@ public final class RaftNode {
         });
         SnapshotStore snapshots = new SnapshotStore(directory.subdirectory(SNAPSHOTS));
         RaftOutbox outbox =
-                new RaftOutbox(config.member(), peers, gate, disk, new SnapshotRepair(node, snapshots, machine));
+                new RaftOutbox(config.member(), peers, gate, disk, new SnapshotRepair(node, snapshots, files, machine));
         NewcomerHold newcomer = new NewcomerHold();
         ElectionTimeouts timeouts = new ElectionTimeouts(config.electionTimeoutMs(), disk.health());
         NodeOptions options = new RaftClient.Options(outbox, timeouts, newcomer);
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
-        options.setFsm(
-                new StateMachineDriver(machine, skipList, history, loader, node, disk, outbox, config.snapshotEvery()));
+        options.setFsm(new StateMachineDriver(
+                machine, skipList, history, files, snapshots, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate, snapshots));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());

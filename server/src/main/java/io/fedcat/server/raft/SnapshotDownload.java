@@ -104,7 +104,7 @@ final class SnapshotDownload extends SnapshotCopier {
                 }
             }
         }
-        try (SnapshotReader own = openOwn()) {
+        try (SnapshotReader own = store.openIfSound()) {
             for (String name : description.files().keySet()) {
                 sender.requireNotCancelled();
                 Path file = directory.resolve(name);
@@ -119,15 +119,6 @@ final class SnapshotDownload extends SnapshotCopier {
             }
         }
         DataDirectory.sync(directory);
-    }
-
-    /** Null if there is none, or if its description is damaged, which is no reason to refuse its replacement. */
-    private @Nullable SnapshotReader openOwn() {
-        try {
-            return store.open();
-        } catch (RuntimeException damaged) {
-            return null;
-        }
     }
 
     private void download(SnapshotDescription description, String name, Path file) throws Failure, IOException {

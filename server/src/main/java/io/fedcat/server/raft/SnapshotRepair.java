@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
+import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Leadership;
@@ -17,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -41,9 +43,11 @@ final class SnapshotRepair {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot-repair", true));
     private final Node node;
     private final SnapshotStore store;
+    private final SnapshotFiles files;
     private final ReplicatedCatalog machine;
 
-    SnapshotRepair(Node node, SnapshotStore store, ReplicatedCatalog machine) {
+    SnapshotRepair(Node node, SnapshotStore store, SnapshotFiles files, ReplicatedCatalog machine) {
+        this.files = files;
         this.node = node;
         this.store = store;
         this.machine = machine;
@@ -73,8 +77,10 @@ final class SnapshotRepair {
             return;
         }
         LOG.warn("This node's snapshot is damaged in {}. Writing a new one from memory.", damaged);
+        files.foundDamaged(damaged);
         Applied applied = machine.applied();
-        if (applied.index() == store.getLastSnapshotIndex() && damaged.contains(SnapshotFile.NAME)) {
+        if (applied.index() == store.getLastSnapshotIndex()
+                && damaged.stream().anyMatch(SnapshotRepair::holdsCatalog)) {
             // The library takes no second snapshot at one index, and the next entry may need the very follower that
             // waits.
             rewriteCatalog(applied);
@@ -112,10 +118,21 @@ final class SnapshotRepair {
         }
     }
 
+    private static boolean holdsCatalog(String name) {
+        return !name.equals(DESCRIPTION) && !HistoryFiles.isHistory(name);
+    }
+
     private void rewriteCatalog(Applied applied) {
         try (SnapshotReader snapshot = store.open()) {
             if (snapshot != null && SnapshotDescription.read(snapshot).index() == applied.index()) {
-                SnapshotFile.replace(applied.hash(), applied.catalog(), snapshot);
+                SnapshotDescription old = SnapshotDescription.read(snapshot);
+                TreeMap<String, String> kept = new TreeMap<>(old.files());
+                kept.keySet().removeIf(SnapshotRepair::holdsCatalog);
+                // A crash in between leaves a snapshot that loads, and that is repaired again if a follower needs it.
+                kept.put(
+                        SnapshotFile.NAME,
+                        Integer.toString(SnapshotFile.replace(applied.hash(), applied.catalog(), snapshot)));
+                store.describeAnew(snapshot, new SnapshotDescription(old.meta(), kept));
             }
         } catch (IOException e) {
             throw Halt.because("the snapshot cannot be written anew", e);

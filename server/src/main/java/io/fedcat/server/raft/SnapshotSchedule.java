@@ -26,6 +26,15 @@ final class SnapshotSchedule {
 
     private static final int MAX_SNAPSHOTS_PUT_OFF = 20;
 
+    /** So the snapshots of a large catalog take about a twentieth of a core, however small their files are. */
+    private static final int GAP_IN_COSTS = 20;
+
+    /** Even an empty snapshot may cost this in a JVM that has just started. */
+    private static final long FREE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** One that wrote all its parts anew says little about the next. */
+    private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final long snapshotEvery;
     private final RandomGenerator chance;
 
@@ -38,6 +47,7 @@ final class SnapshotSchedule {
     private double stagger;
 
     private volatile long snapshotBytes;
+    private volatile long restNanos;
 
     SnapshotSchedule(long snapshotEvery, RandomGenerator chance, long nowNanos) {
         this.snapshotEvery = snapshotEvery;
@@ -60,9 +70,14 @@ final class SnapshotSchedule {
         stagger = chance.nextDouble(1, 1.25);
     }
 
-    /** Any thread may tell it the size of the last snapshot. */
+    /** Any thread may tell it the size of the last snapshot, without the files that the next may share. */
     void stored(long sizeBytes) {
         snapshotBytes = sizeBytes;
+    }
+
+    /** Likewise, the processor time that it took. */
+    void cost(long nanos) {
+        restNanos = Math.min(LONGEST_REST_NANOS, GAP_IN_COSTS * (nanos - FREE_NANOS));
     }
 
     /**
@@ -81,6 +96,7 @@ final class SnapshotSchedule {
         boolean replayIsLong = applyNanos >= stagger * snapshotEvery * APPLY_NANOS_PER_COMMAND
                 && bytes >= stagger * Math.max(LEAST_BYTES, size / SNAPSHOT_TO_LOG)
                 && nowNanos - beganNanos >= stagger * LEAST_GAP_NANOS;
-        return logIsLong || replayIsLong;
+        boolean rested = nowNanos - beganNanos >= stagger * restNanos;
+        return (logIsLong && size <= SMALL_SNAPSHOT_BYTES) || (rested && (logIsLong || replayIsLong));
     }
 }

@@ -1,13 +1,19 @@
 package io.fedcat.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,45 @@ final class SnapshotStore extends LocalSnapshotStorage {
     /** Where the next snapshot is put together. The library empties it at each start, and for each snapshot of this node's own. */
     Path unfinished() {
         return unfinished;
+    }
+
+    /** Null if there is none, or if its description is damaged, which is no reason to refuse its replacement. */
+    @Nullable
+    SnapshotReader openIfSound() throws IOException {
+        SnapshotReader newest;
+        try {
+            newest = open();
+        } catch (RuntimeException damaged) {
+            return null;
+        }
+        try {
+            if (newest != null) {
+                SnapshotDescription.read(newest);
+            }
+            return newest;
+        } catch (IOException damaged) {
+            requireNonNull(newest).close();
+            return null;
+        }
+    }
+
+    /** Replaces the description of a finished snapshot. */
+    void describeAnew(Snapshot snapshot, SnapshotDescription description) throws IOException {
+        LocalSnapshotMetaTable table = new LocalSnapshotMetaTable(options);
+        table.setMeta(description.meta());
+        description
+                .files()
+                .forEach((name, checksum) -> table.addFile(
+                        name,
+                        name.equals(SnapshotFile.NAME)
+                                ? description.catalogEntry()
+                                : LocalFileMeta.newBuilder()
+                                        .setChecksum(checksum)
+                                        .build()));
+        if (!table.saveToFile(
+                Path.of(snapshot.getPath(), Snapshot.JRAFT_SNAPSHOT_META_FILE).toString())) {
+            throw new IOException("Its description cannot be saved.");
+        }
     }
 
     @Override

@@ -28,6 +28,8 @@ import io.fedcat.server.storage.Position;
 import io.fedcat.server.storage.VoterSet;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +46,8 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final ReplicatedCatalog machine;
     private final SkipList skipList;
     private final HistoryFiles history;
-    private final SnapshotLoader loader;
+    private final SnapshotFiles files;
+    private final SnapshotStore store;
     private final Node node;
     private final DiskState disk;
     private final RaftOutbox outbox;
@@ -62,7 +65,8 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicatedCatalog machine,
             SkipList skipList,
             HistoryFiles history,
-            SnapshotLoader loader,
+            SnapshotFiles files,
+            SnapshotStore store,
             Node node,
             DiskState disk,
             RaftOutbox outbox,
@@ -70,7 +74,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.machine = machine;
         this.skipList = skipList;
         this.history = history;
-        this.loader = loader;
+        this.files = files;
+        this.store = store;
         this.node = node;
         this.disk = disk;
         this.outbox = outbox;
@@ -145,8 +150,11 @@ final class StateMachineDriver extends StateMachineAdapter {
             historyFiles.join().forEach((name, checksum) -> SnapshotStore.addFile(writer, name, checksum));
             Path file = SnapshotFile.in(writer);
             try {
-                SnapshotFile.write(applied.hash(), applied.catalog(), writer);
+                ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+                long beganNanos = threads.getCurrentThreadCpuTime();
+                files.write(applied, writer, store);
                 schedule.stored(Files.size(file));
+                schedule.cost(threads.getCurrentThreadCpuTime() - beganNanos);
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
             }
@@ -164,7 +172,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                         .formatted(meta.getLastIncludedIndex(), disk.firstIndex()));
             }
             schedule.stored(Files.size(file));
-            Applied loaded = loader.load(meta.getLastIncludedIndex(), file);
+            Applied loaded = files.load(meta.getLastIncludedIndex(), file);
             machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),

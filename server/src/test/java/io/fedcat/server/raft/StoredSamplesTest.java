@@ -54,7 +54,7 @@ class StoredSamplesTest {
         long index = Long.parseLong(snapshot.getFileName().toString().replace("snapshot_", ""));
         Path file = snapshot.resolve(SnapshotFile.NAME);
         byte[] stored = Files.readAllBytes(file);
-        Applied loaded = SnapshotFile.read(index, file);
+        Applied loaded = SnapshotFile.read(index, file).applied();
 
         Applied replayed = replayThrough(index);
 

@@ -1,0 +1,135 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.outcomes.OutcomeParts;
+import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Heading;
+import io.fedcat.catalog.snapshot.Part;
+import io.fedcat.catalog.snapshot.PartReader;
+import io.fedcat.catalog.snapshot.PartWriter;
+import io.fedcat.catalog.tables.TableParts;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.error.CatalogException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Where a node's last snapshot keeps its tables and outcomes. From format level 12 on these lie mostly in parts, which the next
+ * snapshot shares, so that it costs about what has changed. Each node has its own layout, and it is no part of the replicated state.
+ */
+public final class SnapshotLayout {
+    /** That of no snapshot, or of one that is all in its main file. */
+    public static final SnapshotLayout NONE =
+            new SnapshotLayout(FormatLevel.OLDEST, 0, TableParts.NONE, OutcomeParts.NONE);
+
+    static final Heading HEADING = new Heading("fedcat catalog snapshot with parts, format ");
+
+    private final FormatLevel level;
+    private final long lastNumber;
+    private final TableParts tables;
+    private final OutcomeParts outcomes;
+
+    public record Loaded(Catalog catalog, SnapshotLayout layout) {}
+
+    private SnapshotLayout(FormatLevel level, long lastNumber, TableParts tables, OutcomeParts outcomes) {
+        this.level = level;
+        this.lastNumber = lastNumber;
+        this.tables = tables;
+        this.outcomes = outcomes;
+    }
+
+    /** The files that the snapshot needs beside its main one. */
+    public List<String> partNames() {
+        return Stream.concat(tables.parts().stream(), outcomes.parts().stream())
+                .map(Part::name)
+                .toList();
+    }
+
+    /**
+     * Writes the next snapshot, and leaves the main stream open.
+     *
+     * @param catalog one that commands have made of the last snapshot's
+     */
+    public SnapshotLayout write(Catalog catalog, OutputStream main, PartWriter.Sink sink) throws IOException {
+        State state = catalog.state();
+        if (!state.level().has(FormatLevel.LEVEL_12)) {
+            CatalogSnapshot.write(catalog, main);
+            return NONE;
+        }
+        SnapshotLayout last = level.equals(state.level()) ? this : NONE;
+        PartWriter files = new PartWriter(sink, state.level(), lastNumber);
+        FrameWriter out = new FrameWriter(main, state.level());
+        out.item().text(HEADING.at(state.level())).number(state.clockMs());
+        TableParts tableParts = last.tables.write(state.tables(), state.version(), state.clockMs(), files, out);
+        OutcomeParts outcomeParts = last.outcomes.write(state.outcomes(), files, out);
+        out.item().number(files.lastNumber());
+        CatalogSnapshot.writeAfterTables(state.with(Outcomes.EMPTY), out);
+        return new SnapshotLayout(state.level(), files.lastNumber(), tableParts, outcomeParts);
+    }
+
+    /**
+     * Reads a snapshot of either kind, and leaves the main stream open. A packed table is checked by its checksum alone.
+     *
+     * @param runner runs all the tasks in any order before it returns, and throws what any of them throws
+     * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
+     */
+    public static Loaded read(InputStream main, PartReader.Origin origin, Consumer<List<Runnable>> runner)
+            throws IOException {
+        FrameReader in = new FrameReader(main);
+        try {
+            ByteReader header = in.item();
+            String format = header.text();
+            Optional<FormatLevel> level = HEADING.levelIn(format);
+            if (level.isEmpty()) {
+                return new Loaded(CatalogSnapshot.read(in, format, header, runner), NONE);
+            }
+            in.useLevel(level.orElseThrow());
+            return read(in, header.number(), new PartReader(origin, in.level(), runner));
+        } catch (CatalogException | IllegalArgumentException e) {
+            throw new BrokenInvariant("the snapshot cannot be decoded: " + e.getMessage(), e);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private record Rest(OutcomeParts.Loaded outcomes, long lastNumber, State state) {}
+
+    private static Loaded read(FrameReader in, long clockMs, PartReader files) throws IOException {
+        Supplier<TableParts.Loaded> loadTables = TableParts.read(in, files);
+        CompletableFuture<TableParts.Loaded> tables = new CompletableFuture<>();
+        CompletableFuture<Rest> others = new CompletableFuture<>();
+        files.runner()
+                .accept(List.of(
+                        () -> tables.complete(loadTables.get()), () -> others.complete(readRest(in, clockMs, files))));
+        Rest rest = others.join();
+        State state = rest.state.with(tables.join().tables()).with(rest.outcomes.outcomes());
+        files.runner()
+                .accept(CatalogSnapshot.checksOf(state, name -> state.tables().findPacked(name) == null));
+        return new Loaded(
+                new Catalog(state),
+                new SnapshotLayout(state.level(), rest.lastNumber, tables.join().parts(), rest.outcomes.parts()));
+    }
+
+    private static Rest readRest(FrameReader in, long clockMs, PartReader files) {
+        try {
+            return new Rest(
+                    OutcomeParts.read(in, files),
+                    in.item().number(),
+                    CatalogSnapshot.readAfterTables(in, clockMs, Tables.EMPTY));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.catalog.collections.HashTrie;
+import io.fedcat.catalog.collections.InOrder;
+import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.table.TableName;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePSet;
+
+/**
+ * The tables that exist, each in its {@linkplain KeptTable form}, with the indexes that lead to them.
+ *
+ * @param sweptTo the last name that {@link #packingIdle} has looked at. Like the forms, it is no part of the replicated state.
+ */
+record LiveTables(
+        HashTrie<TableName, KeptTable> byName,
+        TreePSet<TableName> names,
+        LogUsers logUsers,
+        @Nullable TableName sweptTo) {
+    static final LiveTables NONE = new LiveTables(HashTrie.empty(), TreePSet.empty(), LogUsers.NONE, null);
+
+    /** For each tick. Together they take under a millisecond, and a million tables are swept in a quarter of an hour. */
+    private static final int MOST_LOOKED_AT = 256;
+
+    private static final int MOST_PACKED = 64;
+
+    /** @param runner as {@link io.fedcat.catalog.CatalogSnapshot#read} takes it */
+    static LiveTables of(List<KeptTable> tables, Consumer<List<Runnable>> runner) {
+        HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit();
+        CompletableFuture<TreePSet<TableName>> names = new CompletableFuture<>();
+        CompletableFuture<LogUsers> logUsers = new CompletableFuture<>();
+        runner.accept(List.of(
+                () -> tables.forEach(table -> {
+                    BrokenInvariant.unless(byName.get(table.name()) == null, "each name once", table.name());
+                    byName.set(table.name(), table);
+                }),
+                () -> names.complete(
+                        InOrder.treeOf(tables.stream().map(KeptTable::name).toList(), Comparator.naturalOrder())),
+                () -> logUsers.complete(LogUsers.of(tables))));
+        return new LiveTables(byName.build(), names.join(), logUsers.join(), null);
+    }
+
+    KeptTable get(TableName name) {
+        KeptTable found = byName.get(name);
+        if (found == null) {
+            throw Tables.unknown(name);
+        }
+        return found;
+    }
+
+    /** Either is null if the table did not exist. */
+    LiveTables changed(TableName name, @Nullable TableState before, @Nullable TableState after, FormatLevel level) {
+        LogUsers users =
+                logUsers.changed(name, before == null ? null : before.table(), after == null ? null : after.table());
+        if (after == null) {
+            return new LiveTables(byName.minus(name), names.minus(name), users, sweptTo);
+        } else if (before == null) {
+            return new LiveTables(
+                    byName.plus(name, PackedTable.ifSmall(after, level)), names.plus(name), users, sweptTo);
+        }
+        KeptTable kept = byName.get(name) instanceof PackedTable packed ? packed.followedBy(after, level) : after;
+        return new LiveTables(byName.plus(name, kept), names, users, sweptTo);
+    }
+
+    /** Looks at the next few tables, and packs those that have not changed since that version. */
+    LiveTables packingIdle(long version, FormatLevel level) {
+        HashTrie<TableName, KeptTable> swept = byName;
+        Iterator<TableName> next = (sweptTo == null ? names : names.tailSet(sweptTo, false)).iterator();
+        TableName name = null;
+        for (int looked = 0, packed = 0; looked < MOST_LOOKED_AT && packed < MOST_PACKED && next.hasNext(); looked++) {
+            name = next.next();
+            if (get(name) instanceof TableState state
+                    && state.changedAt() < version
+                    && PackedTable.ifSmall(state, level) instanceof PackedTable idle) {
+                swept = swept.plus(name, idle);
+                packed++;
+            }
+        }
+        return new LiveTables(swept, names, logUsers, next.hasNext() ? name : null);
+    }
+}

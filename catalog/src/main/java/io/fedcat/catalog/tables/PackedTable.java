@@ -1,0 +1,157 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.Lineage;
+import io.fedcat.model.delta.TableDelta;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * A small, quiet table as the bytes that a snapshot has for it. Most tables of a large catalog are such. It takes a third of the
+ * memory, and is two objects to the collector in place of sixty. A snapshot, a backup and a cold cut only copy it. Whoever
+ * needs more unpacks it, in a few microseconds, and keeps nothing, so reading gives the collector no work either.
+ */
+public final class PackedTable implements KeptTable {
+    private static final int MOST_BYTES = 4096;
+
+    /** A table is packed again after so many commits, which most new tables get and then none for long. */
+    private static final int QUIET_COMMITS = 3;
+
+    private final TableName name;
+    private final long id;
+    private final long changedAt;
+    private final long schemaId;
+    private final FormatLevel level;
+    private final int commits;
+    private final List<Integer> logHashes;
+
+    /** The table, as its difference from a blank one, and then the rest of its {@link TableState}. */
+    private final byte[] bytes;
+
+    private final int tableLength;
+
+    private PackedTable(
+            TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, byte[] bytes) {
+        ByteReader head = new ByteReader(bytes);
+        head.number();
+        this.id = head.number();
+        this.changedAt = head.number();
+        this.schemaId = head.number();
+        this.name = name;
+        this.level = level;
+        this.commits = commits;
+        this.logHashes = logHashes;
+        this.tableLength = tableLength;
+        this.bytes = bytes;
+    }
+
+    /** The form for a table that is new, or has been idle. */
+    static KeptTable ifSmall(TableState state, FormatLevel level) {
+        return isSmall(state) ? of(state, level, 0) : state;
+    }
+
+    /** The form for this table as a commit has left it. */
+    KeptTable followedBy(TableState next, FormatLevel newLevel) {
+        return commits < QUIET_COMMITS && isSmall(next) ? of(next, newLevel, commits + 1) : next;
+    }
+
+    /** It goes by what unpacking would build, since thousands of lanes may take a few bytes. */
+    private static boolean isSmall(TableState state) {
+        return Lineage.bytesOf(state.table()) <= MOST_BYTES && state.hasLittleBesideTable();
+    }
+
+    private static PackedTable of(TableState state, FormatLevel level, int commits) {
+        Table table = state.table();
+        ByteWriter out = new ByteWriter(MOST_BYTES / 2).at(level);
+        TableDelta.write(out, TableDelta.blank(table.name()), table);
+        int tableLength = out.size();
+        state.writeBesideTable(out);
+        return new PackedTable(table.name(), level, commits, LogUsers.hashesOf(table), tableLength, out.toArray());
+    }
+
+    @Override
+    public TableState unpacked() {
+        return TableState.read(new ByteReader(bytes).at(level), TableDelta.blank(name));
+    }
+
+    /** Without what only the rules need. */
+    Table table() {
+        return TableDelta.read(new ByteReader(bytes), TableDelta.blank(name));
+    }
+
+    @Override
+    public TableName name() {
+        return name;
+    }
+
+    @Override
+    public long id() {
+        return id;
+    }
+
+    @Override
+    public long changedAt() {
+        return changedAt;
+    }
+
+    @Override
+    public long schemaId() {
+        return schemaId;
+    }
+
+    List<Integer> logHashes() {
+        return logHashes;
+    }
+
+    /** Writes the table's part of a binary cut, for a client whose copy last changed at {@code held}. */
+    public void writeCut(long held, ByteWriter out) {
+        if (held == changedAt) {
+            CutPart.UNCHANGED.writeKind(out);
+        } else if (held < schemaId || held > changedAt) {
+            CutPart.WHOLE.writeKind(out).raw(bytes, tableLength);
+        } else {
+            Lineage.of(table()).forHolderOf(held).write(out);
+        }
+    }
+
+    /** At least the size of what {@link #writeCut} writes. */
+    public int cutBytes() {
+        return 1 + tableLength;
+    }
+
+    /** As {@link TableState#write} does. */
+    void write(ByteWriter out) {
+        if (out.level().equals(level)) {
+            TableName.write(out, name).raw(bytes);
+        } else {
+            unpacked().write(out);
+        }
+    }
+
+    /** Writes a table of any size so that it can be loaded without being decoded. */
+    static void store(ByteWriter out, KeptTable table) {
+        PackedTable packed = table instanceof PackedTable ready && ready.level.equals(out.level())
+                ? ready
+                : of(table.unpacked(), out.level(), 0);
+        TableName.write(out, packed.name)
+                .list(packed.logHashes, (item, hash) -> item.signed(hash))
+                .number(packed.tableLength)
+                .bytes(packed.bytes)
+                .flag(table instanceof PackedTable || isSmall(table.unpacked()));
+    }
+
+    static KeptTable load(ByteReader in) {
+        PackedTable packed = new PackedTable(
+                TableName.read(in),
+                in.level(),
+                0,
+                List.copyOf(in.list(item -> (int) item.signed())),
+                in.upTo(in.remaining()),
+                in.bytes());
+        return in.flag() ? packed : packed.unpacked();
+    }
+}
