@@ -91,6 +91,15 @@ public final class Catalog implements CatalogView {
         return decideOnce(now, submit, rights);
     }
 
+    /**
+     * Makes it quicker to apply these commands next, on this thread. It changes nothing.
+     *
+     * @return a number without meaning. The caller must keep it somewhere, or the compiler may drop the work.
+     */
+    public long prefetch(List<Command> commands) {
+        return Prefetch.of(state, commands);
+    }
+
     private static Step decideOnce(State now, Command.Submit submit, Rights rights) {
         RequestKind kind = RequestKind.of(submit.request());
         int fingerprint = fingerprintOf(submit.fingerprint(), submit.sender());
@@ -142,6 +151,10 @@ public final class Catalog implements CatalogView {
     @Override
     public CatalogTag tag() {
         return new CatalogTag(id(), state.restores().lastVersion());
+    }
+
+    public long clockMs() {
+        return state.clockMs();
     }
 
     public CatalogId id() {

@@ -34,6 +34,10 @@ final class FleetCost {
     private Catalog catalog = Catalog.EMPTY;
     private long commands;
     private long tickAtMs;
+
+    @SuppressWarnings("UnusedVariable") // See Catalog.prefetch.
+    private long prefetched;
+
     private final FleetWriters writers;
 
     private FleetCost(int tables) {
@@ -106,6 +110,7 @@ final class FleetCost {
                     .catalog();
             catalog = catalog.withHistoryArchived(catalog.version(), HistoryArchive.NONE);
         }
+        prefetched += catalog.prefetch(entry);
         Receipt last = null;
         for (Command command : entry) {
             Step step = catalog.apply(command);

@@ -41,7 +41,8 @@ public record Budgets(
     public Budgets committed(List<TableName> tables, long entryBytes, @Nullable String principal) {
         Shares counts = excessHistory;
         HistoryWriters written = writers;
-        for (TableName table : tables) {
+        for (int i = 0; i < tables.size(); i++) {
+            TableName table = tables.get(i);
             long bytes = Math.max(1, entryBytes / tables.size());
             counts = counts.plus(table.namespace(), bytes);
             written = written.plus(principal != null ? table.namespace() : HistoryWriters.ADMINS, bytes);

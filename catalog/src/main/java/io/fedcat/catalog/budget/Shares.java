@@ -26,6 +26,7 @@ public final class Shares {
     /** The value without the latest charge, or null if this one began with its shares added up. */
     private final @Nullable Shares earlier;
 
+    private final HashTrie<String, Long> beforeChain;
     private final String charged;
     private final int chain;
 
@@ -33,11 +34,13 @@ public final class Shares {
     private @Nullable HashTrie<String, Long> addedUp;
 
     private Shares(HashTrie<String, Long> addedUp, long total) {
-        this(total, null, "", 0);
+        this(total, null, addedUp, "", 0);
         this.addedUp = addedUp;
     }
 
-    private Shares(long total, @Nullable Shares earlier, String charged, int chain) {
+    private Shares(
+            long total, @Nullable Shares earlier, HashTrie<String, Long> beforeChain, String charged, int chain) {
+        this.beforeChain = beforeChain;
         this.total = total;
         this.earlier = earlier;
         this.charged = charged;
@@ -62,8 +65,8 @@ public final class Shares {
             return new Shares(addedUp(), total).plus(namespace, bytes);
         }
         return earlier != null && charged.equals(namespace)
-                ? new Shares(total + bytes, earlier, charged, chain)
-                : new Shares(total + bytes, this, namespace, chain + 1);
+                ? new Shares(total + bytes, earlier, beforeChain, charged, chain)
+                : new Shares(total + bytes, this, beforeChain, namespace, chain + 1);
     }
 
     public Use useBy(String namespace) {
@@ -95,12 +98,7 @@ public final class Shares {
         if (known != null) {
             return known;
         }
-        Shares first = this;
-        while (first.earlier != null) {
-            first = first.earlier;
-        }
-        HashTrie.Editor<String, Long> shares =
-                Objects.requireNonNull(first.addedUp).edit();
+        HashTrie.Editor<String, Long> shares = beforeChain.edit();
         for (Shares each = this; each.earlier != null; each = each.earlier) {
             long sum = Objects.requireNonNullElse(shares.get(each.charged), 0L) + each.total - each.earlier.total;
             shares.set(each.charged, sum == 0 ? null : sum);

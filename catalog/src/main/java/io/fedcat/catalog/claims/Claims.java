@@ -125,6 +125,16 @@ public final class Claims {
                 .reduce(lastToken(), Math::min);
     }
 
+    /** Those of these that are live. It is quicker than asking for each. */
+    public List<Claim> liveAmong(List<Long> tokens) {
+        List<Held> found = byToken.getAll(tokens);
+        List<Claim> claims = new ArrayList<>(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            claims.add(found.get(i).claim);
+        }
+        return claims;
+    }
+
     public boolean isLive(long token) {
         return byToken.get(token) != null;
     }

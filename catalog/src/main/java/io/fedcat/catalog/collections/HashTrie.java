@@ -1,5 +1,7 @@
 package io.fedcat.catalog.collections;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -34,6 +36,38 @@ public final class HashTrie<K extends Comparable<K>, V> {
 
     public @Nullable V get(K key) {
         return (V) find(root, key);
+    }
+
+    /**
+     * The values of many keys, in their order, without those that are absent. It takes each step for all the keys before the next, so
+     * the processor waits for many places in memory at once.
+     */
+    public List<V> getAll(List<K> keys) {
+        int[] hashes = new int[keys.size()];
+        @Nullable Object[] nodes = new Object[keys.size()];
+        for (int i = 0; i < nodes.length; i++) {
+            hashes[i] = hashOf(keys.get(i));
+            nodes[i] = root;
+        }
+        boolean deeper = true;
+        for (int shift = 0; deeper; shift += BITS) {
+            deeper = false;
+            for (int i = 0; i < nodes.length; i++) {
+                Object node = nodes[i];
+                if (node != null && node.getClass() == Object[].class) {
+                    nodes[i] = ((Object[]) node)[(hashes[i] >>> shift) & (WAYS - 1)];
+                    deeper = true;
+                }
+            }
+        }
+        List<V> values = new ArrayList<>(nodes.length);
+        for (int i = 0; i < nodes.length; i++) {
+            Object value = valueIn(nodes[i], hashes[i], keys.get(i));
+            if (value != null) {
+                values.add((V) value);
+            }
+        }
+        return values;
     }
 
     public HashTrie<K, V> plus(K key, V value) {
@@ -79,13 +113,17 @@ public final class HashTrie<K extends Comparable<K>, V> {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // It spares reading the key.
     private static <K> @Nullable Object find(@Nullable Object root, K key) {
         int hash = hashOf(key);
         Object node = root;
         for (int rest = hash; node != null && node.getClass() == Object[].class; rest >>>= BITS) {
             node = ((Object[]) node)[rest & (WAYS - 1)];
         }
+        return valueIn(node, hash, key);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It spares reading the key.
+    private static <K> @Nullable Object valueIn(@Nullable Object node, int hash, K key) {
         if (node instanceof Leaf leaf) {
             return leaf.hash == hash && (leaf.key == key || leaf.key.equals(key)) ? leaf.value : null;
         }

@@ -32,6 +32,11 @@ public final class VersionEntry {
     /** Dropping many huge tables at once takes a small request, but an entry as large as all of them. */
     private static final int MAX_BYTES = 64 << 20;
 
+    /** Growing a new buffer for each entry made three times its bytes of garbage. */
+    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
+    private static final int MOST_SCRATCH_BYTES = 64 << 10;
+
     private final long version;
     private final byte[] bytes;
 
@@ -56,10 +61,21 @@ public final class VersionEntry {
 
     public static byte[] encode(
             long version, long clockMs, String author, @Nullable String principal, List<Effect> effects) {
-        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
+        ByteWriter out =
+                Values.writePrincipal(SCRATCH.get().clear().number(clockMs).text(author), principal);
+        try {
+            return writeEffects(out, version, effects).toArray();
+        } finally {
+            if (out.size() > MOST_SCRATCH_BYTES) {
+                SCRATCH.remove();
+            }
+        }
+    }
+
+    private static ByteWriter writeEffects(ByteWriter out, long version, List<Effect> effects) {
         Effect only = effects.size() == 1 ? effects.get(0) : null;
         if (only != null && only.before != null && only.after != null) {
-            return writePart(out.number(only.after.id()), version, only).toArray();
+            return writePart(out.number(only.after.id()), version, only);
         }
         out.number(NAMED).number(effects.size());
         for (Effect effect : effects) {
@@ -67,7 +83,7 @@ public final class VersionEntry {
             out.text(effect.name.toString())
                     .bytes(writePart(new ByteWriter(), version, effect).toArray());
         }
-        return out.toArray();
+        return out;
     }
 
     private static ByteWriter writePart(ByteWriter out, long version, Effect effect) {

@@ -49,7 +49,7 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
     }
 
     public void requireNotQuarantined(TableName table) {
-        if (quarantined.contains(table)) {
+        if (!quarantined.isEmpty() && quarantined.contains(table)) {
             throw ErrorCode.QUARANTINED.exception(
                     "expected a table whose stores have been checked; found %s, which was restored from a backup."
                             + " Run: fedcat backup check",

@@ -14,7 +14,7 @@ import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -28,19 +28,26 @@ final class Draft {
     private final RequestId id;
     private final Tables base;
     private final long roomBytes;
-    private final Map<TableName, Touched> touched = new LinkedHashMap<>(2);
+    private final List<Touched> touched = new ArrayList<>(1);
+
+    /** All but the first. Nearly every commit touches one table. */
+    private Map<TableName, Touched> others = Map.of();
+
     private Claims claims;
     private long lastTableId;
     private long definedBytes;
     private long comparedFields;
 
     private static final class Touched {
+        private final TableName name;
         private final @Nullable TableState before;
         private final List<Note> notes = new ArrayList<>(1);
         private @Nullable TableState after;
         private boolean edited;
 
-        Touched(@Nullable TableState before) {
+        Touched(TableName name, @Nullable TableState before) {
+            // The table's own name, so that the request's copy of it is garbage.
+            this.name = before == null ? name : before.name();
             this.before = before;
             this.after = before;
         }
@@ -171,19 +178,27 @@ final class Draft {
     }
 
     private Touched touch(TableName name) {
-        return touched.computeIfAbsent(name, unused -> new Touched(base.find(name)));
+        Touched known = !touched.isEmpty() && touched.get(0).name.equals(name) ? touched.get(0) : others.get(name);
+        if (known == null) {
+            known = new Touched(name, base.find(name));
+            if (!touched.isEmpty()) {
+                others = others.isEmpty() ? new HashMap<>() : others;
+                others.put(name, known);
+            }
+            touched.add(known);
+        }
+        return known;
     }
 
     Committer.Result finish(long clockMs, String author, @Nullable String principal) {
         Tables tables = base;
         List<VersionEntry.Effect> effects = new ArrayList<>(touched.size());
-        for (Map.Entry<TableName, Touched> each : touched.entrySet()) {
-            TableName name = each.getKey();
-            Touched change = each.getValue();
+        for (int i = 0; i < touched.size(); i++) {
+            Touched change = touched.get(i);
+            TableName name = change.name;
             Table before = change.before == null ? null : change.before.table();
             TableState after = change.after == null ? null : stamped(change.after);
-            // The table's own name, so that the request's copy of it is garbage.
-            tables = tables.changed(after == null ? name : after.name(), change.before, after, version, level());
+            tables = tables.changed(name, change.before, after, version, level());
             if (before != null && (after == null || after.table().schema().id() == version)) {
                 Table left = after == null ? null : after.table();
                 // A mover whose claim lives on may yet write to a file store that is attached in the same place.
@@ -198,7 +213,9 @@ final class Draft {
                 tables,
                 claims,
                 VersionEntry.encode(version, clockMs, author, principal, effects),
-                List.copyOf(touched.keySet()));
+                touched.size() == 1
+                        ? List.of(touched.get(0).name)
+                        : touched.stream().map(each -> each.name).toList());
     }
 
     private TableState stamped(TableState state) {

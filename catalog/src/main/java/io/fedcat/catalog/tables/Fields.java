@@ -12,6 +12,9 @@ public final class Fields {
     private static final long FIELD_BYTES = 100;
     private static final Function<List<Field>, Summary> SUMMARY = Summary::of;
 
+    /** A list of so many fields keeps no summary, and making one costs more than reading them. */
+    private static final int FEW = 64;
+
     private record Summary(long newest, long nameLength, long floatMarks, NameHashes names) {
         static Summary of(List<Field> fields) {
             long newest = 0;
@@ -54,6 +57,15 @@ public final class Fields {
 
     /** Roughly the memory that they take, when they share nothing. */
     static long estimatedBytes(List<Field> mapping) {
+        if (mapping.size() <= FEW) {
+            long bytes = FIELD_BYTES * mapping.size();
+            for (int i = 0; i < mapping.size(); i++) {
+                Field field = mapping.get(i);
+                bytes += field.name().length()
+                        + (long) Long.BYTES * field.floatBelow().size();
+            }
+            return bytes;
+        }
         return FIELD_BYTES * mapping.size()
                 + PackedList.of(Field.PACKING, mapping)
                         .summaries(SUMMARY)

@@ -12,6 +12,7 @@ import io.fedcat.model.table.ManifestList;
 import io.fedcat.model.table.Source;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ record TableCharges(Shares definitions, Shares workingState) {
                 + change.in(
                         state -> state.table().schema().columns(),
                         columns -> 2 * PackedList.of(Column.PACKING, columns).bytes())
-                + change.inSources(TableCharges::definitionOf)
+                + change.inSources(TableCharges::haveSameDefinition, TableCharges::definitionOf)
                 + change.in(
                         TableState::marks,
                         marks -> marks.values().stream()
@@ -60,12 +61,14 @@ record TableCharges(Shares definitions, Shares workingState) {
                                 names.stream().mapToLong(TableCharges::itemWith).sum())
                 + change.in(TableState::intake, LogIntake::estimatedBytes)
                 + change.in(TableState::retiredKeys, RetiredKeys::bytes);
-        long working = change.inSources(TableCharges::workingStateOf)
+        long working = change.inSources((was, is) -> false, TableCharges::workingStateOf)
                 + change.in(
                         TableState::rowLanes,
                         lanes -> ROW_LANE_BYTES * lanes.byId().size() + STAIR_BYTES * lanes.stairs())
                 + change.in(TableState::progress, TableCharges::bytesOf);
-        return new TableCharges(definitions.plus(namespace, defined), workingState.plus(namespace, working));
+        return defined == 0 && working == 0
+                ? this
+                : new TableCharges(definitions.plus(namespace, defined), workingState.plus(namespace, working));
     }
 
     void write(FrameWriter out) throws IOException {
@@ -77,6 +80,20 @@ record TableCharges(Shares definitions, Shares workingState) {
         return new TableCharges(Shares.read(in), Shares.read(in));
     }
 
+    @SuppressWarnings("ReferenceEquality") // It reads none of the parts, which are seldom in the processor's cache.
+    private static boolean haveSameDefinition(Source was, Source is) {
+        return was.name() == is.name()
+                && was.location() == is.location()
+                && was.move() == is.move()
+                && was.mapping() == is.mapping()
+                && was.marks() == is.marks()
+                && lanesOf(was) == lanesOf(is);
+    }
+
+    private static int lanesOf(Source source) {
+        return source.bounds() instanceof LaneBounds lanes ? lanes.count() : 0;
+    }
+
     private static long definitionOf(Source source) {
         return SOURCE_BYTES
                 + Shares.bytesOf(source.name())
@@ -84,7 +101,7 @@ record TableCharges(Shares definitions, Shares workingState) {
                 + (source.move() == null ? 0 : Shares.bytesOf(source.move().to()))
                 + 2 * PackedList.of(Field.PACKING, source.mapping()).bytes()
                 + 2 * source.marks().bytes()
-                + (source.bounds() instanceof LaneBounds lanes ? LANE_BYTES * lanes.count() : 0);
+                + LANE_BYTES * lanesOf(source);
     }
 
     private static long workingStateOf(Source source) {
@@ -128,14 +145,14 @@ record TableCharges(Shares definitions, Shares workingState) {
                     : (is == null ? 0 : charge.applyAsLong(is)) - (was == null ? 0 : charge.applyAsLong(was));
         }
 
-        long inSources(ToLongFunction<Source> charge) {
+        long inSources(BiPredicate<Source, Source> surelyEqual, ToLongFunction<Source> charge) {
             List<Source> were = before == null ? List.of() : before.table().sources();
             List<Source> are = after == null ? List.of() : after.table().sources();
             long growth = 0;
             for (int i = 0; i < Math.max(were.size(), are.size()); i++) {
                 Source was = i < were.size() ? were.get(i) : null;
                 Source is = i < are.size() ? are.get(i) : null;
-                if (was != is) {
+                if (was != is && (was == null || is == null || !surelyEqual.test(was, is))) {
                     growth += (is == null ? 0 : charge.applyAsLong(is)) - (was == null ? 0 : charge.applyAsLong(was));
                 }
             }

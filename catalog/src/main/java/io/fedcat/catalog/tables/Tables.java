@@ -74,6 +74,18 @@ public final class Tables {
         return found == null ? null : tableOf(found);
     }
 
+    /** Those of these that exist and are not packed. It is quicker than asking for each. */
+    public List<Table> unpackedAmong(List<TableName> names) {
+        List<KeptTable> found = live.byName().getAll(names);
+        List<Table> tables = new ArrayList<>(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            if (found.get(i) instanceof TableState state) {
+                tables.add(state.table());
+            }
+        }
+        return tables;
+    }
+
     public @Nullable PackedTable findPacked(TableName name) {
         return live.byName().get(name) instanceof PackedTable packed ? packed : null;
     }

@@ -17,6 +17,7 @@ public final class ByteWriter {
     static final VarHandle EIGHT_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int LONGEST_NUMBER = 10;
+    private static final int SHORT_TEXT = 24;
 
     private byte[] bytes;
     private int size;
@@ -72,7 +73,23 @@ public final class ByteWriter {
     }
 
     public ByteWriter text(String value) {
-        return bytes(value.getBytes(UTF_8));
+        return value.length() <= SHORT_TEXT && appendIfAscii(value) ? this : bytes(value.getBytes(UTF_8));
+    }
+
+    /** It spares a name the array that encoding it would make. */
+    private boolean appendIfAscii(String text) {
+        reserve(1 + text.length());
+        int all = 0;
+        for (int i = 0; i < text.length(); i++) {
+            all |= text.charAt(i);
+            bytes[size + 1 + i] = (byte) text.charAt(i);
+        }
+        if (all > Byte.MAX_VALUE) {
+            return false;
+        }
+        bytes[size] = (byte) text.length();
+        size += 1 + text.length();
+        return true;
     }
 
     /** The length, then the bytes. */

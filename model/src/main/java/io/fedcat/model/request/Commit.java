@@ -36,8 +36,8 @@ public record Commit(String author, List<Change> changes) implements Request<Rec
     @Override
     public FormatLevel level() {
         FormatLevel needed = FormatLevel.OLDEST;
-        for (Change change : changes) {
-            needed = needed.max(change.level());
+        for (int i = 0; i < changes.size(); i++) {
+            needed = needed.max(changes.get(i).level());
         }
         return needed;
     }

@@ -29,6 +29,9 @@ public enum RequestKind {
     }
 
     public static RequestKind of(Request<?> request) {
+        if (request instanceof Commit) {
+            return COMMIT;
+        }
         for (RequestKind kind : ALL) {
             if (kind.type.isInstance(request)) {
                 return kind;

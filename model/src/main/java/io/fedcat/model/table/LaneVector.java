@@ -165,7 +165,7 @@ public final class LaneVector {
         private Editor(LaneVector base, int size) {
             this.shared = base.chunks;
             this.size = size;
-            this.chunks = Arrays.copyOf(shared, (size + CHUNK - 1) / CHUNK);
+            this.chunks = size == 0 ? EMPTY.chunks : Arrays.copyOf(shared, (size + CHUNK - 1) / CHUNK);
             for (int chunk = Math.max(0, Math.min(shared.length, chunks.length) - 1); chunk < chunks.length; chunk++) {
                 long[] old = chunk < shared.length ? shared[chunk] : NO_LANES;
                 int length = Math.min(CHUNK, size - chunk * CHUNK);

@@ -4,7 +4,6 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,25 +84,35 @@ public record Table(
     }
 
     public Optional<Source> find(String sourceName) {
-        for (Source source : sources) {
-            if (source.name().equals(sourceName)) {
-                return Optional.of(source);
-            }
-        }
-        return Optional.empty();
+        int index = indexOf(sourceName);
+        return index < 0 ? Optional.empty() : Optional.of(sources.get(index));
     }
 
     public Source source(String sourceName) {
-        return find(sourceName)
-                .orElseThrow(() -> ErrorCode.UNKNOWN_SOURCE.exception(
-                        "expected a source of %s, one of %s; found '%s'",
-                        name, sources.stream().map(Source::name).toList(), sourceName));
+        int index = indexOf(sourceName);
+        if (index < 0) {
+            throw ErrorCode.UNKNOWN_SOURCE.exception(
+                    "expected a source of %s, one of %s; found '%s'",
+                    name, sources.stream().map(Source::name).toList(), sourceName);
+        }
+        return sources.get(index);
+    }
+
+    private int indexOf(String sourceName) {
+        for (int i = 0; i < sources.size(); i++) {
+            if (sources.get(i).name().equals(sourceName)) {
+                return i;
+            }
+        }
+        return -1;
     }
 
     /** This table with {@code replacement} in place of the source of the same name. */
     public Table with(Source replacement) {
         Source[] replaced = new Source[sources.size()];
-        Arrays.setAll(replaced, i -> sources.get(i).name().equals(replacement.name()) ? replacement : sources.get(i));
+        for (int i = 0; i < replaced.length; i++) {
+            replaced[i] = sources.get(i).name().equals(replacement.name()) ? replacement : sources.get(i);
+        }
         return with(changedAt, schema, List.of(replaced));
     }
 }

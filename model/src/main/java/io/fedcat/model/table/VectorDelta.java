@@ -18,6 +18,10 @@ public final class VectorDelta {
     public static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
         int lane = target.nextDifference(base, 0);
+        if (lane == target.size()) {
+            out.number(0);
+            return;
+        }
         long[] differences = DIFFERENCES.get();
         for (int done = 0; lane < target.size(); lane = target.nextDifference(base, done)) {
             done = lane + writeRun(out, lane - done, differences, target.subtract(base, lane, differences));

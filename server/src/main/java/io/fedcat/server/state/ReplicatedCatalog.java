@@ -60,6 +60,9 @@ public final class ReplicatedCatalog {
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
+    @SuppressWarnings("UnusedVariable") // See Catalog.prefetch.
+    private long prefetched;
+
     /** A machine that keeps all its history in the heap. */
     public ReplicatedCatalog(Member self) {
         this(self, UnaryOperator.identity());
@@ -211,6 +214,7 @@ public final class ReplicatedCatalog {
         ChangeListener listener = changeListener;
         CatalogChanges changes = listener != null && listener.isListening() ? new CatalogChanges(next) : null;
         long hash = RunningHash.withEntry(applied.hash(), index, logged);
+        prefetched += next.prefetch(commands);
         for (Command command : commands) {
             Step step = next.apply(command);
             refusals.note(command, step);
@@ -219,7 +223,7 @@ public final class ReplicatedCatalog {
             }
             next = step.catalog();
             hash = RunningHash.withOutcome(hash, step);
-            results.add(new Result(step.answer(), next.clock().clockMs()));
+            results.add(new Result(step.answer(), next.clockMs()));
             step.changed().forEach(changed::add);
         }
         Applied entry = new Applied(index, hash, offloadHistory.apply(next));
