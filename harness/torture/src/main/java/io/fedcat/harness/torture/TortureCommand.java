@@ -102,6 +102,13 @@ public final class TortureCommand implements Callable<Integer> {
     boolean strangers;
 
     @Option(
+            names = "--idle-tables",
+            paramLabel = "N",
+            description =
+                    "How many further tables to create first, so that snapshots take long to write, send and load. Default: 0.")
+    int idleTables;
+
+    @Option(
             names = "--stores",
             paramLabel = "local|real",
             description =
@@ -185,6 +192,7 @@ public final class TortureCommand implements Callable<Integer> {
                 namedCatalog(),
                 secured,
                 strangers,
+                idleTables,
                 stores.equals("real"),
                 Optional.ofNullable(earlierJars),
                 home.toAbsolutePath());

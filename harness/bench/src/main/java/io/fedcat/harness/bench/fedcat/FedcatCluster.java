@@ -12,10 +12,13 @@ import io.fedcat.model.cluster.NodeStatus;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -114,7 +117,26 @@ final class FedcatCluster implements Cluster {
 
     @Override
     public void restart(int node) {
+        long began = System.nanoTime();
         cluster.node(node).start();
+        Thread watcher = new Thread(() -> tellOnceServing(cluster.node(node), began), "bench-restart");
+        watcher.setDaemon(true);
+        watcher.start();
+    }
+
+    /** The clients go to the other nodes meanwhile, so their waits do not show it. */
+    private static void tellOnceServing(LocalNode node, long beganNanos) {
+        while (node.isRunning()) {
+            if (node.isServing()) {
+                System.err.printf(
+                        Locale.ROOT,
+                        "%s serves %.1f s after its start.%n",
+                        node.name(),
+                        (System.nanoTime() - beganNanos) / 1e9);
+                return;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param zones how many the nodes are dealt out to; zero for the scenario's own
  * @param secured whether the cluster has TLS and credentials, and the run is its admin
  * @param strangers whether they join the usual load
+ * @param idleTables how many tables only make the catalog large
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
@@ -31,6 +32,7 @@ public record Plan(
         List<URI> catalog,
         boolean secured,
         boolean strangers,
+        int idleTables,
         boolean realStores,
         Optional<Path> earlierJars,
         Path dir) {

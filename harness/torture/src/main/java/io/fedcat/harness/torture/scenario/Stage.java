@@ -18,6 +18,7 @@ import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.harness.torture.workload.rush.Rush;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.Limits;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -81,6 +82,13 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
             clock.ifPresent(reading -> wire.writes().noteClock(reading.clockMs()));
             return clock.isPresent();
         });
+        for (int first = 0; first < plan.idleTables(); first += Limits.PAGE_SIZE) {
+            save(new Commit(
+                    "founder",
+                    IntStream.range(first, Math.min(plan.idleTables(), first + Limits.PAGE_SIZE))
+                            .<Change>mapToObj(tables::idleCreation)
+                            .toList()));
+        }
         return save(new Commit(
                 "founder", tables.all().stream().<Change>map(tables::creation).toList()));
     }

@@ -73,6 +73,11 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
                         SourceSpec.files(FILES, home + FILES)));
     }
 
+    /** One of the tables that nobody reads or writes. Their names come before and after the others'. */
+    public CreateTable idleCreation(int number) {
+        return creation(new TableName((number % 2 == 0 ? "idle_" : "unused_") + real().namespace(), "t" + number));
+    }
+
     /** Drops a table and creates it again. In one commit, so that a reader who finds no table has found a fault. */
     public Commit recreation(Table table) {
         return Commit.of("recreator", new DropTable(table.name(), table.schema().id()), creation(table.name()));
