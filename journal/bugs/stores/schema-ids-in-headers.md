@@ -25,3 +25,6 @@ any client.
 ## Checks
 
 `RecordDecoderTest`, against a stand-in for the registry.
+
+That was not enough. The fetch of many short ranges at once built its own records, without their headers, so queries still gave the wrong
+answer while the decoder's tests passed. The bug's own script showed that on a real broker. `KafkaLongIT` now reads such a record in both ways.

@@ -25,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -244,8 +245,12 @@ final class BrokerConnections implements AutoCloseable {
             for (Record record : batch.isControlBatch() ? List.<Record>of() : batch) {
                 if (record.offset() >= range.from() && record.offset() < range.to()) {
                     byte[] value = Utils.toNullableArray(record.value());
-                    records.add(new ConsumerRecord<>(
-                            partition.topic(), partition.partition(), record.offset(), null, value));
+                    ConsumerRecord<byte[], byte[]> kept = new ConsumerRecord<>(
+                            partition.topic(), partition.partition(), record.offset(), null, value);
+                    for (Header header : record.headers()) {
+                        kept.headers().add(header);
+                    }
+                    records.add(kept);
                 }
             }
             covered = batch.nextOffset();

@@ -3,6 +3,7 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -151,6 +152,20 @@ class KafkaLongIT extends LogStoreContract {
         assertThat(RowReader.concat(ranges, read).toList())
                 .extracting(row -> row.get(0))
                 .containsExactly(3L, 4L, 5L, 11L, 12L);
+    }
+
+    @Test
+    void everyWayOfFetchingHeedsASchemaThatAHeaderNames() throws Exception {
+        try (Producer<byte[], byte[]> producer = producer(Map.of())) {
+            ProducerRecord<byte[], byte[]> record =
+                    new ProducerRecord<>(topic, 0, null, ids(0, 1).get(0));
+            record.headers().add(RecordDecoder.SCHEMA_HEADER, new byte[] {9});
+            producer.send(record).get();
+        }
+
+        assertThatThrownBy(() -> read(0, 1)).hasMessageContaining(RecordDecoder.SCHEMA_HEADER);
+        assertThatThrownBy(() -> prefetched(new LaneRange(0, 0, 1, 1)))
+                .hasMessageContaining(RecordDecoder.SCHEMA_HEADER);
     }
 
     @Test
