@@ -57,14 +57,20 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
     @Option(names = "--max-queries", paramLabel = "N", description = "How many run at once. Others wait. Default: 8.")
     int maxQueries = 8;
 
-    @Option(names = "--query-threads", paramLabel = "N", description = "Default: one for each core, and at most 8.")
-    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    @Option(
+            names = "--query-threads",
+            paramLabel = "N",
+            description =
+                    "Default: one for each core. More than 8 only as far as half the machine's memory allows, and without --query-memory.")
+    @Nullable
+    Integer threads;
 
     @Option(
             names = "--query-memory",
             paramLabel = "MIB",
-            description = "A query spills to disk beyond this, and fails if its process takes 768 MiB more."
-                    + " Default: 256 a thread, and at least 1024.")
+            description =
+                    "A query spills to disk beyond this, and fails if its process takes 768 MiB more."
+                            + " Default: 256 a thread, and at least 1024. Threads that were added beyond 8 by default have 128.")
     @Nullable
     Long memoryMib;
 
@@ -105,13 +111,20 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
 
     private QueryLimits limits() {
         if (maxQueries < 1
-                || threads < 1
+                || (threads != null && threads < 1)
                 || spillMib < 1
                 || (memoryMib != null && memoryMib < 1)
                 || queryTimeout.isZero()) {
             throw ExitCode.USAGE.failure("expected --max-queries and each --query option to be at least 1");
         }
-        SqlOptions perQuery = memoryMib == null ? SqlOptions.forThreads(threads) : new SqlOptions(threads, memoryMib);
-        return new QueryLimits(maxQueries, perQuery, spillMib, queryTimeout);
+        return new QueryLimits(maxQueries, perQuery(), spillMib, queryTimeout);
+    }
+
+    private SqlOptions perQuery() {
+        if (threads == null && memoryMib == null) {
+            return SqlOptions.forOneOf(maxQueries);
+        }
+        int chosen = threads == null ? Math.min(8, Runtime.getRuntime().availableProcessors()) : threads;
+        return memoryMib == null ? SqlOptions.forThreads(chosen) : new SqlOptions(chosen, memoryMib);
     }
 }

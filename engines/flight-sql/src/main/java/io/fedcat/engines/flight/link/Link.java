@@ -88,6 +88,10 @@ public final class Link {
         return message;
     }
 
+    public void skipMessage(int length) throws IOException {
+        in.skipNBytes(length);
+    }
+
     public void write(Ending ending) throws IOException {
         out.writeInt(NO_MORE);
         out.writeInt(ending.code().value());

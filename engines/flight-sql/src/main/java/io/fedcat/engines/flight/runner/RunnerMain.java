@@ -108,9 +108,11 @@ public final class RunnerMain {
         try {
             ServerServiceDefinition flight = start(setup, threads);
             link.write(Ending.OK);
+            HeapTrimmer heap = new HeapTrimmer();
             while (true) {
                 Request request = link.readRequest();
                 LinkedCall.serve(requireNonNull(flight.getMethod(request.method())), request, link);
+                heap.trimIfGrown();
             }
         } catch (EOFException serverIsGone) {
             // The main thread cleans up.

@@ -6,6 +6,7 @@ import io.fedcat.engines.flight.link.Request;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class Relay {
     private @Nullable Thread waiting;
 
     private @Nullable Runner working;
+
+    private volatile boolean stopped;
 
     Relay(Runners runners, LargeMessages largeMessages, Reply reply, TimeLimit timeLimit) {
         this.runners = runners;
@@ -53,6 +56,7 @@ final class Relay {
             return;
         }
         reply.end(why);
+        stopped = true;
         if (waiting != null) {
             waiting.interrupt();
         }
@@ -78,7 +82,12 @@ final class Relay {
 
     private Ending inRunner(String principal, String credential, Request request)
             throws IOException, InterruptedException {
-        Runner runner = runners.take(credential);
+
+        Optional<Runner> taken = timeLimit.notCounting(() -> runners.take(credential, () -> stopped));
+        if (taken.isEmpty()) {
+            return OpenCall.CANCELLED;
+        }
+        Runner runner = taken.get();
         boolean reusable = false;
         try {
             Link link = timeLimit.notCounting(runner::link);
@@ -87,12 +96,16 @@ final class Relay {
                 return OpenCall.CANCELLED;
             }
             try {
+                long began = System.nanoTime();
                 link.write(request);
                 if (!passMessages(link, principal)) {
                     return OpenCall.CANCELLED;
                 }
                 Ending ending = link.readEnding();
                 reusable = !HARMFUL.contains(ending.code());
+                if (ending.isOk()) {
+                    runners.noteSuccess(credential, request, Duration.ofNanos(System.nanoTime() - began));
+                }
                 return ending;
             } catch (IOException runnerIsGone) {
                 return runner.kill();

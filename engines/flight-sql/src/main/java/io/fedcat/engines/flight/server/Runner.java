@@ -29,6 +29,7 @@ final class Runner {
     private static final int MAX_SOCKET_DIRECTORY_BYTES = 90;
 
     private final long maxResidentMib;
+    private final long maxIdleMib;
     private final Path directory;
     private final Path socketDirectory;
     private final ServerSocketChannel listening;
@@ -42,6 +43,7 @@ final class Runner {
     /** Returns as soon as the process exists. */
     Runner(RunnerCommand command) throws IOException {
         maxResidentMib = command.maxResidentMib();
+        maxIdleMib = command.maxIdleMib();
         directory = TemporaryDirectories.create("runner").toAbsolutePath();
         socketDirectory = directory.toString().getBytes(UTF_8).length <= MAX_SOCKET_DIRECTORY_BYTES
                 ? directory
@@ -86,7 +88,16 @@ final class Runner {
      * directory a cleaner of the temporary directory has removed.
      */
     boolean isFit() {
-        return !killed && process.isAlive() && residentMib < RunnerCommand.OVERHEAD_MIB && Files.isDirectory(directory);
+        return !killed && process.isAlive() && !hasGrown() && Files.isDirectory(directory);
+    }
+
+    /** The last reading may be of its last query. */
+    private boolean hasGrown() {
+        try {
+            return residentMib >= maxIdleMib && ProcessMemory.mibOf(process) >= maxIdleMib;
+        } catch (IOException ended) {
+            return true;
+        }
     }
 
     void killIn(Duration time) {

@@ -45,6 +45,11 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
         return limits.perQuery().memoryMib() + OVERHEAD_MIB;
     }
 
+    /** Most of what lies beyond the overhead is memory that DuckDB has freed, and takes again for the next query. */
+    long maxIdleMib() {
+        return OVERHEAD_MIB + limits.perQuery().memoryMib() / 4;
+    }
+
     /** @param directory a private one, which takes all that the runner writes */
     Process start(Path directory, Path socket) throws IOException {
         // An option may hold a password that the server got from its environment, and any user can read a command line.
@@ -85,6 +90,12 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
                 "-Xmx%sm".formatted(Math.max(MIN_HEAP_MIB, limits.perQuery().memoryMib() / 2)),
                 "-XX:+UseSerialGC",
                 "-XX:MaxNewSize=96m",
+                "-XX:-ShrinkHeapInSteps",
+                // Every runner compiles for itself, and only loops over rows repay the optimising compiler.
+                "-XX:Tier4InvocationThreshold=100000",
+                "-XX:Tier4MinInvocationThreshold=20000",
+                "-XX:Tier4CompileThreshold=200000",
+                "-XX:Tier4BackEdgeThreshold=400000",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:+DisplayVMOutputToStderr",

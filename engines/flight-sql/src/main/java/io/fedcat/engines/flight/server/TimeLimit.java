@@ -6,7 +6,7 @@ import java.time.Duration;
 /** The time that one call has left. It stands still while a runner starts, since that is the server's time and not the query's. */
 final class TimeLimit {
     interface Wait<T> {
-        T get() throws IOException;
+        T get() throws IOException, InterruptedException;
     }
 
     private long deadlineNanos;
@@ -16,7 +16,7 @@ final class TimeLimit {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    <T> T notCounting(Wait<T> wait) throws IOException {
+    <T> T notCounting(Wait<T> wait) throws IOException, InterruptedException {
         long began = System.nanoTime();
         synchronized (this) {
             standing = true;
