@@ -21,6 +21,9 @@ import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -173,6 +176,24 @@ class SqlServerLongIT {
 
             String command = SqlServerProcess.asOperator(cluster) + " sql --csv --server " + idle.url();
             assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+        }
+    }
+
+    /** The second runner first repeats the quick query, and none of those rows may reach a caller. */
+    @Test
+    void aQueryDoesNotWaitForTheEndOfAnotherOfItsCaller() throws IOException, SQLException {
+        try (SqlServerProcess wide = new SqlServerProcess(cluster, "--max-queries 4 --locations " + dir);
+                Connection jdbc =
+                        wide.jdbc(Files.readString(wide.credentialFile()).strip())) {
+            String command = SqlServerProcess.asOperator(cluster) + " sql --csv --server " + wide.url();
+            for (int times = 0; times < 5; times++) {
+                assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+            }
+            ResultSet endless = jdbc.createStatement().executeQuery("FROM range(100000000000000)");
+            assertThat(endless.next()).isTrue();
+
+            assertThat(Run.of(command, "SELECT 2 AS b").text()).isEqualTo("b\n2\n");
+            assertThat(endless.next()).isTrue();
         }
     }
 

@@ -130,6 +130,11 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Not through a prepared statement: DuckDB would plan that again anyway, and then scan for its rows on one thread. */
+    ResultSet stream(String sql) throws SQLException {
+        return connection.createStatement().executeQuery(sql);
+    }
+
     PreparedStatement prepare(String sql) {
         try {
             return connection.prepareStatement(sql);

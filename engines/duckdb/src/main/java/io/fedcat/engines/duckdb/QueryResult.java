@@ -30,7 +30,7 @@ public final class QueryResult implements AutoCloseable {
     private final List<TableView> views;
     private final List<ResultColumn> columns;
     private final Supplier<PreparedStatement> again;
-    private PreparedStatement statement;
+    private final String sql;
     private volatile boolean cancelled;
     private @Nullable ResultSet rows;
     private List<DriverDamage> damages = List.of();
@@ -38,16 +38,16 @@ public final class QueryResult implements AutoCloseable {
 
     QueryResult(
             Database database,
-            PreparedStatement statement,
+            String sql,
             @Nullable HeldCut held,
             List<TableView> views,
             Supplier<PreparedStatement> again) {
         this.database = database;
-        this.statement = statement;
+        this.sql = sql;
         this.held = held;
         this.views = views;
         this.again = again;
-        try {
+        try (PreparedStatement statement = database.prepare(sql)) {
             this.columns = columnsOf(statement.getMetaData());
         } catch (SQLException e) {
             throw database.explain(e);
@@ -134,7 +134,7 @@ public final class QueryResult implements AutoCloseable {
         if (cancelled) {
             throw new SQLException("cancelled while its files were checked");
         }
-        return statement.executeQuery();
+        return database.stream(sql);
     }
 
     private RuntimeException explain(SQLException error) {
@@ -143,7 +143,7 @@ public final class QueryResult implements AutoCloseable {
     }
 
     private Optional<SQLException> failAgain() {
-        statement = again.get();
+        PreparedStatement statement = again.get();
         try {
             statement.execute();
             return Optional.empty();

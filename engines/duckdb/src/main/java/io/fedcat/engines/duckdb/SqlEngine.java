@@ -82,7 +82,7 @@ public final class SqlEngine {
             }
             return new QueryResult(
                     database,
-                    database.prepare(query.text()),
+                    query.text(),
                     held,
                     query.readsRows() ? views : List.of(),
                     () -> prepareAgain(database, query, tables));

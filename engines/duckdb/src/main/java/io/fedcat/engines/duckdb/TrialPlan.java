@@ -43,8 +43,9 @@ final class TrialPlan {
 
     static TrialPlan of(Database database, ParsedQuery query, List<Table> tables) {
         for (Table table : tables) {
-            database.execute(
-                    "CREATE TABLE %s AS %s".formatted(query.schemas().nameOf(table.name()), TableView.noRows(table)));
+            database.execute(table.schema().columns().stream()
+                    .map(column -> Sql.name(column.name()) + " " + Sql.type(column.type()))
+                    .collect(joining(", ", "CREATE TABLE " + query.schemas().nameOf(table.name()) + " (", ")")));
         }
         // It stays off for the query itself too.
         String unsound = MovedOperands.misleadRewriter(query) || DateTruncation.misleadsRewriter(database, query)

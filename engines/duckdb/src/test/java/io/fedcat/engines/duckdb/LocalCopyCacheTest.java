@@ -3,8 +3,16 @@ package io.fedcat.engines.duckdb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.stores.DataFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +32,70 @@ class LocalCopyCacheTest {
         assertThat(cache.acquire(1, file("c"), "")).isPresent();
         assertThat(first.path()).exists();
         assertThat(second.path()).doesNotExist();
+    }
+
+    @Test
+    void aCopyIsCheckedAgainOnlyForOtherColumnsOrAfterAWrite(@TempDir Path dir) throws IOException {
+        LocalCopyCache.Copy copy =
+                new LocalCopyCache(dir, 25).acquire(1, file("a"), "").orElseThrow();
+        Files.setLastModifiedTime(copy.path(), FileTime.fromMillis(0));
+        List<Path> checks = new ArrayList<>();
+
+        copy.fill(Set.of("a", "b"), checks::add);
+        copy.fill(Set.of("b"), checks::add);
+        assertThat(checks).hasSize(1);
+        assertThat(copy.has(Set.of("a", "c"))).isFalse();
+
+        Files.write(copy.path(), new byte[0]);
+        Files.setLastModifiedTime(copy.path(), FileTime.fromMillis(1));
+        assertThat(copy.has(Set.of("b"))).isFalse();
+    }
+
+    @Test
+    void aCheckOfAFileThatHasJustBeenWrittenIsNotRemembered(@TempDir Path dir) throws IOException {
+        LocalCopyCache.Copy copy =
+                new LocalCopyCache(dir, 25).acquire(1, file("a"), "").orElseThrow();
+        Files.setLastModifiedTime(copy.path(), FileTime.from(Instant.now().plusSeconds(3600)));
+
+        copy.fill(Set.of("a"), path -> {});
+
+        assertThat(copy.has(Set.of("a"))).isFalse();
+    }
+
+    @Test
+    void onlyTheSameCallersShareACopyAndAllShareTheRoom(@TempDir Path dir) throws IOException {
+        SharedCopies shared = new SharedCopies(Files.createDirectory(dir.resolve("shared")), 25);
+        LocalCopyCache first = sharing(dir, shared, "ana");
+        LocalCopyCache second = sharing(dir, shared, "ana");
+        LocalCopyCache stranger = sharing(dir, shared, "bo");
+        LocalCopyCache.Copy fetched = first.acquire(1, file("a"), "").orElseThrow();
+        Files.writeString(fetched.path(), "rows");
+
+        LocalCopyCache.Copy linked = second.acquire(1, file("a"), "").orElseThrow();
+        assertThat(linked.path()).hasContent("rows");
+        LocalCopyCache.Copy strangers = stranger.acquire(1, file("a"), "").orElseThrow();
+        assertThat(strangers.path()).isEmptyFile();
+
+        fetched.release();
+        assertThat(first.acquire(1, file("b"), ""))
+                .as("while another process reads it")
+                .isEmpty();
+        assertThat(linked.path()).hasContent("rows");
+        linked.release();
+        assertThat(second.acquire(1, file("b"), "")).isPresent();
+
+        // As when its process is killed.
+        Files.delete(strangers.path());
+        shared.sweep(Duration.ofHours(1));
+        assertThat(first.acquire(1, file("c"), "")).isEmpty();
+        shared.sweep(Duration.ZERO);
+        assertThat(first.acquire(1, file("c"), "")).isPresent();
+    }
+
+    private static LocalCopyCache sharing(Path dir, SharedCopies shared, String callers) throws IOException {
+        LocalCopyCache cache = new LocalCopyCache(Files.createTempDirectory(dir, null), 25);
+        cache.share(shared, callers);
+        return cache;
     }
 
     private static DataFile file(String directory) {

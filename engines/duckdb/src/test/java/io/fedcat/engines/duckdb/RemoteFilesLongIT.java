@@ -4,9 +4,12 @@ import static io.fedcat.engines.duckdb.TestCatalog.row;
 import static io.fedcat.engines.duckdb.TestTable.FILES;
 import static io.fedcat.engines.duckdb.TestTable.LOG;
 import static io.fedcat.engines.duckdb.TestTable.ROWS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.fedcat.engines.splits.CutSource;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
@@ -14,12 +17,17 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -82,6 +90,56 @@ class RemoteFilesLongIT {
         assertThat(query("SELECT count(*) FROM t.mixed")).containsExactly(row(300L));
         assertThat(query("SELECT sum(a)::int FROM t.mixed")).containsExactly(row(304));
         assertThat(query("FROM t.mixed")).hasSize(300).contains(row(250L, 5L, null));
+    }
+
+    @Test
+    void theNewFilesOfATableThatIsBeingQueriedAreFetchedAhead() throws IOException {
+        TestTable table = create("t.ahead");
+        table.put(FILES, 0, 10, id -> Map.of("a", 1));
+        Prefetcher prefetcher = new Prefetcher(stores);
+        AtomicInteger cuts = new AtomicInteger();
+        CutSource counted = names -> {
+            cuts.incrementAndGet();
+            return CATALOG.newest().take(names);
+        };
+        for (int times = 0; times < 2; times++) {
+            try (QueryResult result = new SqlEngine(stores).query("SELECT sum(a) FROM t.ahead", CATALOG.newest())) {
+                prefetcher.note(result, counted);
+            }
+        }
+        await().atMost(Duration.ofMinutes(1)).until(() -> cuts.get() > 1);
+
+        table.put(FILES, 10, 20, id -> Map.of("a", 1));
+        String name = table.files().get(1).getFileName().toString();
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() ->
+                        Files.size(find(Path.of(System.getProperty("java.io.tmpdir")), "fedcat-copies-", name)) > 0);
+
+        Files.delete(find(server.bucket().resolve(".."), "lake", name));
+        assertThat(query("SELECT sum(a)::int FROM t.ahead")).containsExactly(row(20));
+    }
+
+    /** Its columns lie far apart, so each takes a request of its own. */
+    @Test
+    void aLargeFileIsFetchedInPartsAndADamagedPartIsRefused() throws IOException {
+        TestTable table = create("t.parts");
+        long[] noise = new Random(1).longs(150_000).toArray();
+        table.put(FILES, 0, noise.length, id -> Map.of("a", noise[(int) id], "b", noise[(int) id] >> 1));
+        Path object = find(
+                server.bucket().resolve(".."),
+                "lake",
+                table.files().get(0).getFileName().toString());
+        byte[] bytes = Files.readAllBytes(object);
+        byte[] value = ByteBuffer.allocate(Long.BYTES)
+                .putLong(Long.reverseBytes(noise[7] >> 1))
+                .array();
+        bytes[new String(bytes, ISO_8859_1).indexOf(new String(value, ISO_8859_1))] ^= 1;
+        Files.write(object, bytes);
+
+        assertThat(query("SELECT bit_xor(a) FROM t.parts"))
+                .containsExactly(row(LongStream.of(noise).reduce(0, (some, more) -> some ^ more)));
+        assertThatThrownBy(() -> query("SELECT max(b) FROM t.parts")).hasMessageContaining("damaged");
     }
 
     private static TestTable create(String name) {

@@ -1,0 +1,82 @@
+package io.fedcat.engines.duckdb;
+
+import static io.fedcat.engines.duckdb.TestCatalog.row;
+import static io.fedcat.engines.duckdb.TestTable.FILES;
+import static io.fedcat.engines.duckdb.TestTable.LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A DuckDB serves one query after another, and none of them can tell. Each test has options, and so DuckDBs, of its own. */
+@Timeout(120)
+class ReusedDuckDbIT {
+    @RegisterExtension
+    static final TestCatalog CATALOG = new TestCatalog();
+
+    private static final Sandbox SANDBOX = new Sandbox(16);
+
+    @Test
+    void eachQuerySeesItsOwnCutAndItsOwnTime() {
+        TestTable table = CATALOG.create("t.growing");
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(2, 301), SANDBOX);
+        Object then = query(engine, "SELECT now()").get(0).get(0);
+
+        for (long rows = 10; rows <= 60; rows += 10) {
+            table.put(rows < 40 ? FILES : LOG, rows - 10, rows, id -> Map.of());
+            assertThat(query(engine, "SELECT count(*), max(id) FROM t.growing")).containsExactly(row(rows, rows - 1));
+            assertThat(query(engine, "FROM t.growing WHERE id = 3")).containsExactly(row(3L));
+        }
+        assertThat(query(engine, "SELECT now()")).doesNotContain(row(then));
+    }
+
+    @Test
+    void aTrustedQueryLeavesNothingBehind() {
+        CATALOG.create("t.earlier").put(LOG, 0, 2, id -> Map.of());
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(2, 302));
+        query(engine, "FROM t.earlier");
+        query(engine, "FROM enable_logging()");
+
+        assertThat(query(engine, "SELECT current_setting('enable_logging')::int"))
+                .containsExactly(row(0));
+        query(engine, "FROM t.earlier");
+        assertThat(query(engine, "FROM duckdb_views() WHERE NOT internal")).isEmpty();
+    }
+
+    @Test
+    void aDuckDbThatMayReadOneTableServesNoOther() throws IOException {
+        TestTable table = CATALOG.create("t.own");
+        table.put(FILES, 0, 2, id -> Map.of());
+        long id = table.cut().table().id();
+        SqlOptions options = new SqlOptions(2, 303);
+        query(new SqlEngine(CATALOG.stores(), options, SANDBOX), "FROM t.own");
+        Path copies = Files.createDirectories(LocalCopyCache.ofThisProcess().directoryOf(id));
+        String read = "SELECT content FROM read_text(%s)"
+                .formatted(Sql.string(
+                        Files.writeString(copies.resolve("copy"), "rows").toString()));
+
+        try (Database same = new Database(Instances.forTables(options, SANDBOX, Set.of(id)))) {
+            assertThat(same.confine(same.needs(SANDBOX, Set.of(id)))).isEmpty();
+            assertThat(same.text(read)).isEqualTo("rows");
+        }
+        for (Set<Long> tables : List.of(Set.of(id + 1), Set.<Long>of())) {
+            try (Database other = new Database(Instances.forTables(options, SANDBOX, tables))) {
+                assertThat(other.confine(other.needs(SANDBOX, tables))).isEmpty();
+                assertThatThrownBy(() -> other.text(read)).hasMessageContaining("Permission Error");
+            }
+        }
+    }
+
+    private static List<List<@Nullable Object>> query(SqlEngine engine, String sql) {
+        return engine.query(sql, CATALOG.newest()).toList();
+    }
+}
