@@ -128,13 +128,13 @@ One or two runs each, on a shared machine, of the stores, workers and engines as
 | | the same, beside heavy other work | 47 s; 1.8 cores. An earlier commit took 84 s once, and nothing was mended | reached, but not always |
 | [40 TB in 200,000 files](../../docs/stores.md#a-long-history) | a cut is no larger, and folding keeps up | 317 bytes against 314; the slowest fold took 309 ms | reached |
 | [A query's memory](../../docs/querying.md#speed-and-memory) | does not grow with the table | 228 MB for 1,000 files, 354 for 20,000 and 395 for 200,000 | **missed**, by a little |
-| [A scan of history](../../docs/querying.md#history-in-local-files) | 1.2 times a direct one | DuckDB 1.02 to 1.10, Spark 0.84 to 1.00, Trino 0.97 to 1.03 | reached on a local disk |
-| [An old day, a count, five minutes and a group-by](../../docs/querying.md#a-table-in-three-stores) of three stores, at `5895d78` | 1.5 times the same rows in files, plus 50 ms | medians of 82, 102, 117 and 366 ms in the slowest of four runs, against limits of 136, 108, 151 and 484 | reached at the median |
+| [A scan of history](queries-before-warm-engines.md#history-in-local-files) | 1.2 times a direct one | DuckDB 1.02 to 1.10, Spark 0.84 to 1.00, Trino 0.97 to 1.03 | reached on a local disk |
+| [An old day, a count, five minutes and a group-by](queries-before-warm-engines.md#a-table-in-three-stores) of three stores, at `5895d78` | 1.5 times the same rows in files, plus 50 ms | medians of 82, 102, 117 and 366 ms in the slowest of four runs, against limits of 136, 108, 151 and 484 | reached at the median |
 | One row by key, at `5895d78` | 100 ms | medians of 51 to 90 ms; the slowest took 293 | reached at the median |
 | The old day and the key with ten times the recent rows, at `5895d78` | 1.5 times slower | 0.6 to 0.8 in one pair of runs. In the other 1.1 to 1.3, but 1.6 for a key in the log, where the files alone slowed by 1.3 | **missed** for that key in one run of two |
 | A repeated scan of S3, at `5895d78` | twice the local disk's | 0.9 to 1.1, on S3Proxy | reached |
 | | the same, beside heavy other work | DuckDB 1.02 to 1.23, Spark 0.81 to 0.99, Trino 0.98 to 1.14 | **missed**, by one query of nine |
-| [From asking to a list of splits](../../docs/querying.md#planning), 200,000 files, at `5f8c9f3` | p99 of 20 ms | 9.5 to 14.5 ms in four runs, one of them past the retention | reached |
+| [From asking to a list of splits](queries-before-warm-engines.md#planning), 200,000 files, at `5f8c9f3` | p99 of 20 ms | 9.5 to 14.5 ms in four runs, one of them past the retention | reached |
 | [`loadTable`](../../docs/iceberg-rest.md#how-fast-it-is), 1,000 a second at 400,000 events/s, at `5f8c9f3` | p99 of 250 ms on 8 cores, and never stale | 309 ms on Kafka and 537 to 1,619 ms on the local log, with the writers on the same 8 cores; 61 ms at 50,000 events/s. Never stale | **missed** |
 | [Stock Trino through the front](../../docs/iceberg-rest.md#how-fast-it-is), at `5f8c9f3` | events visible within 1 s at p99 | 0.18 s, against 60 s through Iceberg's Kafka Connect sink | reached |
 | | at most 1.5 times the sink's query time | 1.9 times, in both runs | **missed** |

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -189,11 +190,14 @@ class SqlServerLongIT {
             for (int times = 0; times < 5; times++) {
                 assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
             }
-            ResultSet endless = jdbc.createStatement().executeQuery("FROM range(100000000000000)");
+            Statement statement = jdbc.createStatement();
+            ResultSet endless =
+                    statement.executeQuery("FROM range(100000000000000) WHERE range < 5000000 OR hash(range) = 1");
             assertThat(endless.next()).isTrue();
 
             assertThat(Run.of(command, "SELECT 2 AS b").text()).isEqualTo("b\n2\n");
             assertThat(endless.next()).isTrue();
+            statement.cancel();
         }
     }
 
