@@ -1095,7 +1095,7 @@ components:
       type: object
       required: [path, origins]
       properties:
-        path: {$ref: "#/components/schemas/Text", description: "Relative to the table's own directory. Its file name must start with `t<token>-`."}
+        path: {$ref: "#/components/schemas/Text", description: "A name in the table's own metadata directory. It must start with `t<token>-`."}
         origins: {$ref: "#/components/schemas/Number", description: How many it holds. No origin is in two files of a cut.}
     Snapshot:
       type: object

@@ -79,11 +79,12 @@ class ArchitectureTest {
         classes().should(be(inModules(modules().stream()))).check(CLASSES);
     }
 
-    /** It compares kept rows with a scan of the table. */
+    /** They look for rows with a scan of the table. */
     @Test
-    void amongTheWorkersOnlyRecoveryUsesAnEngine() {
+    void amongTheWorkersOnlyRecoveryCorrectionsAndPurgesUseAnEngine() {
         noClasses()
-                .that(inModules(Stream.of("workers")).and(not(inModules(Stream.of("workers.recovery")))))
+                .that(inModules(Stream.of("workers"))
+                        .and(not(inModules(Stream.of("workers.recovery", "workers.correct", "workers.purge")))))
                 .should()
                 .dependOnClassesThat(inModules(Stream.of("engines")))
                 .check(CLASSES);

@@ -107,7 +107,7 @@ public record LogIntake(
         DetachedLog gone = new DetachedLog(log.name(), log.location(), lanes.identity(), editor.build(), former);
         return new LogIntake(
                 firstPositions.minus(log.name()),
-                gone.matters()
+                gone.matters() || table.edits().any()
                         ? Stream.concat(detached.stream(), Stream.of(gone)).toList()
                         : detached,
                 keysWith(formerKeys, log, table.schema().columns()));

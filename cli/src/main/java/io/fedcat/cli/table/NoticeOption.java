@@ -4,7 +4,6 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Noticeable;
-import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.Table;
@@ -26,16 +25,14 @@ final class NoticeOption {
 
     Outcome<Receipt.Committed> commit(
             FedcatClient catalog, StoreSettings settings, String author, Table table, Change change) {
-        if (skipped && change instanceof Noticeable noticeable) {
-            // A catalog that needs no notice may be at a level that does not know the field.
-            Outcome<Receipt.Committed> plain =
-                    catalog.submit(Commit.of(author, change)).join();
-            return NoticedChanges.lacksNotice(plain)
-                    ? catalog.submit(Commit.of(author, noticeable.asNoticed())).join()
-                    : plain;
-        }
         try (Stores stores = new Stores(settings)) {
-            return new NoticedChanges(catalog, stores, author).commit(table, change);
+            NoticedChanges changes = new NoticedChanges(catalog, stores, author);
+            if (skipped && change instanceof Noticeable noticeable) {
+                // A catalog that needs no notice may be at a level that does not know the field.
+                Outcome<Receipt.Committed> plain = changes.submit(table, change);
+                return NoticedChanges.lacksNotice(plain) ? changes.submit(table, noticeable.asNoticed()) : plain;
+            }
+            return changes.commit(table, change);
         } catch (NoticedChanges.NoticeException e) {
             throw ExitCode.FAILED.failure(
                     e.getMessage()

@@ -43,6 +43,7 @@ final class RelocationCheck {
                     rows.requireRevision(lane, relocated.lanes().revision().get(lane));
                 }
             } else if (store instanceof FileStore files) {
+                relocated.files().edits().dead().forEach(files.deadFiles()::read);
                 // Manifests name data files by their full paths, which a move of the store does not change.
                 Projection noColumns = Projection.of(scan.table(), relocated, List.of());
                 try (Stream<DataFile> listed = files.list(relocated.files(), noColumns)) {
@@ -84,7 +85,8 @@ final class RelocationCheck {
     private static void readAll(TableScan scan, Stores stores, Split.OfLane split) {
         LaneRange unread = split.range();
         while (unread.length() > 0) {
-            try (RowReader rows = scan.read(stores, new Split.OfLane(split.source(), unread))) {
+            try (RowReader rows = scan.stored(stores, new Split.OfLane(split.source(), unread))
+                    .rows()) {
                 while (rows.next() != null) {
                     // Reading a row checks it.
                 }

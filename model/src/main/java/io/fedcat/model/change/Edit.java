@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param token of the edit claim, or with {@code screened} of the write claim on that log. New files must carry it.
  * @param schemaId the schema under which the rows were read and written, which must be the present one
  * @param editsBefore the present {@link Edits#count}
- * @param readAt the version at which rows that it kills were read from a log or a row store, or 0 if none was. It is refused if a
+ * @param readAt the version at which the rows that it kills were read, or 0 if all of them were in files. It is refused if a
  *     correction has been saved since.
  * @param absorbs paths of listed dead files that leave the list, because {@code dead} holds their origins too
  * @param manifest whose rows have the origins from {@link Edits#written} on

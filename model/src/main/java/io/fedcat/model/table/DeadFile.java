@@ -7,7 +7,7 @@ import io.fedcat.model.codec.Packing;
 /**
  * A file of origins whose rows are no longer part of the table.
  *
- * @param path relative to the table's own directory in the file store. Its name carries its writer's token.
+ * @param path a name in the table's own metadata directory. It carries its writer's token.
  * @param origins how many it holds. No origin is in two files of one cut.
  */
 public record DeadFile(String path, long origins) {

@@ -6,6 +6,8 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.dead.DeadFiles;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
@@ -66,15 +68,13 @@ public interface FileStore extends Store {
     /** How many rows a snapshot has. It reads the list of manifests, and no data file. */
     long count(Snapshot snapshot);
 
-    /** How many rows the bounds show. */
-    default long count(FileBounds bounds) {
-        Snapshot snapshot = bounds.snapshot();
-        return (snapshot == null ? 0 : count(snapshot))
-                + bounds.manifests().stream().mapToLong(Manifest::rows).sum();
-    }
+    /**
+     * How far the bounds have come: the rows that their files have or, if dead, once had, and one for each edit. Only a salvage lowers it.
+     */
+    long count(FileBounds bounds);
 
     /**
-     * Checks that the store has every data file that fedcat wrote for these bounds, with its length. It reads the manifests and lists
+     * Checks that the store has every data file and dead file that fedcat wrote for these bounds, with its length. It reads the manifests and lists
      * the files, but opens none of them.
      *
      * @throws io.fedcat.stores.error.MissingDataException if it lacks one
@@ -146,13 +146,22 @@ public interface FileStore extends Store {
     Optional<Snapshot> rewriteMisread(long token, Projection columns, Snapshot base);
 
     /**
+     * Writes a snapshot in which some files of {@code base} have been written again, without their dead rows.
+     *
+     * @param dead those of the writer's own cut
+     */
+    Snapshot dropDead(long token, Projection columns, Snapshot base, List<DataFile> files, DeadSet dead);
+
+    DeadFiles deadFiles();
+
+    /**
      * Finds what is left of some bounds. A file is lost only if the store's listing lacks it, since a read also fails in an outage.
      *
      * @throws io.fedcat.stores.error.StoreException if a file is listed, but has another length or cannot be read
      */
     FileRemains remains(FileBounds bounds);
 
-    /** The rows that are left of the snapshot that was written under this token, or 0 if it is gone. */
+    /** The rows, with those that were dropped as dead, that are left of the snapshot that was written under this token, or 0 if it is gone. */
     long rowsLeftOfSnapshot(long token);
 
     /**

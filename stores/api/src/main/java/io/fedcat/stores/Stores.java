@@ -11,6 +11,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.dead.DeadRows;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
@@ -33,6 +34,7 @@ public final class Stores implements AutoCloseable {
     private final StoreSettings settings;
     private final OwnLocations ownLocations;
     private final boolean sharesThreads;
+    private final DeadRows deadRows = new DeadRows(this);
 
     public Stores() {
         this(StoreSettings.ofThisProcess());
@@ -100,6 +102,10 @@ public final class Stores implements AutoCloseable {
         return TableCache.homeOf(table)
                 .map(home -> caches.get(Tenancy.of(table, home), tenancy -> new TableCache(this)))
                 .orElseGet(() -> new TableCache(this));
+    }
+
+    public DeadRows deadRows() {
+        return deadRows;
     }
 
     /** A store of any kind. */

@@ -10,6 +10,7 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -87,6 +88,7 @@ final class CopySearch {
     }
 
     private void search(Table table, boolean rowStoresToo) {
+        passOverDead(stores.deadRows().of(table));
         Deque<File> files = newestFiles(table);
         Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
         // Nothing says which kind of store the rows went to, so both get the same effort.
@@ -100,6 +102,22 @@ final class CopySearch {
                 lanePositions += readLastPage(lanes);
             }
         }
+    }
+
+    /** A dead row needs no copy, and a compaction may have dropped the one that it had. */
+    private void passOverDead(DeadSet dead) {
+        if (dead.isEmpty()) {
+            return;
+        }
+        wanted.runsBySource()
+                .forEach((source, runs) -> Stream.concat(
+                                Stream.of(source), formerNames.stream().map(FormerSource::name))
+                        .forEach(name -> runs.forEach(run -> dead.forEach(
+                                name,
+                                run.lane(),
+                                run.from(),
+                                run.to(),
+                                position -> found(new Origin(name, run.lane(), position))))));
     }
 
     private long read(Table table, File file) {

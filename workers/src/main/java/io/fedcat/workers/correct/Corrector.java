@@ -84,8 +84,12 @@ public final class Corrector {
     private KeySearch search(List<Correction> corrections) {
         Table table = catalog.table();
         Source rows = table.source(source);
-        KeySearch search =
-                KeySearch.of(corrections, table, rows, context.stores().rows(table, rows));
+        KeySearch search = KeySearch.of(
+                corrections,
+                table,
+                rows,
+                context.stores().rows(table, rows),
+                context.stores().deadRows().of(table));
         search.checkMisses();
         return search;
     }

@@ -8,6 +8,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.turn.RowWriter;
@@ -20,7 +21,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * The rows of a row store that have the keys of a batch of corrections. Each lane is asked once for all the keys. The first search
+ * The live rows of a row store that have the keys of a batch of corrections. Each lane is asked once for all the keys. The first search
  * takes no claim, so that the other writers need wait only for a search of what has changed since.
  */
 final class KeySearch {
@@ -31,6 +32,7 @@ final class KeySearch {
     private final Table table;
     private final Source source;
     private final RowStore store;
+    private final DeadSet dead;
     private final Projection keyColumns;
     private final List<Edit> edits;
 
@@ -42,11 +44,12 @@ final class KeySearch {
     /** By lane, the rows that have any of the keys, with only their keys. */
     private final List<List<Row>> found = new ArrayList<>();
 
-    private KeySearch(List<Correction> corrections, Table table, Source source, RowStore store) {
+    private KeySearch(List<Correction> corrections, Table table, Source source, RowStore store, DeadSet dead) {
         this.corrections = corrections;
         this.table = table;
         this.source = source;
         this.store = store;
+        this.dead = dead;
         this.keyColumns = keyColumnsOf(table, source);
         this.edits = IntStream.range(0, corrections.size())
                 .mapToObj(i -> editOf(corrections.get(i), i + 1, table.schema()))
@@ -61,16 +64,17 @@ final class KeySearch {
         }
     }
 
-    static KeySearch of(List<Correction> corrections, Table table, Source source, RowStore store) {
-        KeySearch search = new KeySearch(corrections, table, source, store);
+    static KeySearch of(List<Correction> corrections, Table table, Source source, RowStore store, DeadSet dead) {
+        KeySearch search = new KeySearch(corrections, table, source, store, dead);
         search.found.addAll(EachLane.map(search.allLanes(), search::lookUp));
         return search;
     }
 
     /** This search, for the table that a writer sees. */
     KeySearch broughtUpTo(RowWriter writer) {
-        KeySearch next = new KeySearch(corrections, writer.table(), writer.source(), writer.store());
+        KeySearch next = new KeySearch(corrections, writer.table(), writer.source(), writer.store(), writer.deadRows());
         boolean readsAlike = table.schema().id() == next.table.schema().id()
+                && table.edits().equals(next.table.edits())
                 && source.lanes().count() == next.source.lanes().count();
         next.found.addAll(writer.eachLane(next.allLanes(), lane -> {
             LaneRange now = LaneRange.shownBy(next.source, lane);
@@ -124,7 +128,9 @@ final class KeySearch {
     }
 
     private List<Row> lookUp(int lane) {
-        return store.findAll(LaneRange.shownBy(source, lane), keyColumns, keys);
+        return store.findAll(LaneRange.shownBy(source, lane), keyColumns, keys).stream()
+                .filter(row -> !dead.contains(row.origin()))
+                .toList();
     }
 
     private static Projection keyColumnsOf(Table table, Source source) {
@@ -135,7 +141,7 @@ final class KeySearch {
     }
 
     /** A database takes -0.0 for 0.0, and {@code equals} does not. Adding 0 drops that sign. */
-    private static List<Object> comparable(List<?> key) {
+    static List<Object> comparable(List<?> key) {
         return key.stream()
                 .<Object>map(value -> value instanceof Float || value instanceof Double
                         ? Double.valueOf(((Number) value).doubleValue() + 0.0)

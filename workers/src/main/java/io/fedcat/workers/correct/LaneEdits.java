@@ -43,6 +43,7 @@ record LaneEdits(Revision revision, Correct change) {
                         next.end(),
                         next.base(),
                         search.rowsIn(lane).stream().map(Row::position).toList(),
-                        deleted.size()));
+                        deleted.size(),
+                        table.edits().count()));
     }
 }

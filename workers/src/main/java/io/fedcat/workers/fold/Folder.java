@@ -3,10 +3,12 @@ package io.fedcat.workers.fold;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.Worker;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a file store's cut small and its files large. A round takes the listed manifests into the snapshot, and then
- * rewrites one group of small files. Movers go on adding manifests meanwhile.
+ * rewrites one group of small files, or of files with many dead rows. Movers go on adding manifests meanwhile.
  */
 public final class Folder extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(10);
@@ -31,9 +33,13 @@ public final class Folder extends Worker {
     private final String source;
     private final long targetBytes;
     private final boolean rewrites;
+    private final DeadShare deadShare;
+
+    /** What a compaction depends on. */
+    private record Seen(Snapshot snapshot, Edits edits) {}
 
     /** The last snapshot that had nothing worth compacting. Remembering it spares an idle table the claims. */
-    private @Nullable Snapshot settled;
+    private @Nullable Seen settled;
 
     /** @param targetBytes the size of file to compact towards; 0 to leave files as they are */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes) {
@@ -42,7 +48,18 @@ public final class Folder extends Worker {
 
     /** @param rewrites whether to write again the files in which stock engines would lose rows */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes, boolean rewrites) {
+        this(context, source, every, targetBytes, rewrites, DeadShare.A_FIFTH);
+    }
+
+    public Folder(
+            WorkerContext context,
+            String source,
+            Duration every,
+            long targetBytes,
+            boolean rewrites,
+            DeadShare deadShare) {
         super(context, every);
+        this.deadShare = deadShare;
         this.rewrites = rewrites;
         this.catalog = new TableClient(context);
         this.source = source;
@@ -51,8 +68,9 @@ public final class Folder extends Worker {
 
     @Override
     public boolean round() {
-        FileBounds bounds = catalog.table().source(source).writableFiles();
-        if (bounds.manifests().isEmpty() && toCompact(bounds).isEmpty()) {
+        Table before = catalog.table();
+        if (before.source(source).writableFiles().manifests().isEmpty()
+                && toCompact(before).isEmpty()) {
             return false;
         }
         Optional<Turn> taken = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE);
@@ -82,25 +100,35 @@ public final class Folder extends Worker {
 
     /** Returns whether files were rewritten. */
     private boolean compact(Turn turn, Table table) {
-        Optional<Snapshot> base = toCompact(table.source(source).files());
+        Optional<Snapshot> base = toCompact(table);
         Optional<Snapshot> compacted = base.flatMap(snapshot -> rewritten(turn, table, snapshot));
         if (compacted.isEmpty()) {
-            base.ifPresent(snapshot -> settled = snapshot);
+            base.ifPresent(snapshot -> settled = new Seen(snapshot, table.edits()));
             return false;
         }
-        return swap(turn, table, List.of(), compacted.get(), "compacted small files");
+        return swap(turn, table, List.of(), compacted.get(), "compacted files");
     }
 
     private Optional<Snapshot> rewritten(Turn turn, Table table, Snapshot base) {
         FileStore store = store(table);
+        List<DataFile> withDead = deadShare.filesOf(context.stores(), table, table.source(source), base, targetBytes);
+        if (!withDead.isEmpty()) {
+            return Optional.of(store.dropDead(
+                    turn.token(),
+                    columns(table),
+                    base,
+                    withDead,
+                    context.stores().deadRows().of(table)));
+        }
         Optional<Snapshot> compacted =
                 targetBytes > 0 ? store.compact(turn.token(), columns(table), base, targetBytes) : Optional.empty();
         return compacted.isEmpty() && rewrites ? store.rewriteMisread(turn.token(), columns(table), base) : compacted;
     }
 
-    private Optional<Snapshot> toCompact(FileBounds bounds) {
-        return Optional.ofNullable(bounds.snapshot())
-                .filter(snapshot -> (targetBytes > 0 || rewrites) && !snapshot.equals(settled));
+    private Optional<Snapshot> toCompact(Table table) {
+        return Optional.ofNullable(table.source(source).files().snapshot())
+                .filter(snapshot ->
+                        (targetBytes > 0 || rewrites) && !new Seen(snapshot, table.edits()).equals(settled));
     }
 
     private boolean swap(Turn turn, Table table, List<Manifest> takenIn, Snapshot next, String what) {

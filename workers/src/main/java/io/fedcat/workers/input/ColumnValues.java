@@ -42,6 +42,20 @@ public final class ColumnValues {
     public List<@Nullable Object> row(Map<String, ?> byName) {
         @Nullable Object[] row = new Object[columns.size()];
         forEach(byName, (place, value) -> row[place] = value);
+        return whole(row);
+    }
+
+    /** As the other {@code row}, from a value for each column. */
+    public List<@Nullable Object> row(List<? extends @Nullable Object> values) {
+        @Nullable Object[] row = new Object[columns.size()];
+        for (int place = 0; place < row.length; place++) {
+            Object value = values.get(place);
+            row[place] = value == null ? null : fit(value, columns.get(place));
+        }
+        return whole(row);
+    }
+
+    private List<@Nullable Object> whole(@Nullable Object[] row) {
         for (int place = 0; place < row.length; place++) {
             Column column = columns.get(place);
             if (column.key() && row[place] == null) {

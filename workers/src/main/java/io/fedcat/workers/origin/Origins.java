@@ -4,6 +4,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,15 @@ public final class Origins {
         return runs.getOrDefault(new Lane(source, lane), new TreeMap<>()).entrySet().stream()
                 .map(run -> LaneRange.of(lane, run.getKey(), run.getValue()))
                 .toList();
+    }
+
+    /** A copy of all the runs. */
+    public Map<String, List<LaneRange>> runsBySource() {
+        Map<String, List<LaneRange>> all = new HashMap<>();
+        runs.keySet()
+                .forEach(lane -> all.computeIfAbsent(lane.source, none -> new ArrayList<>())
+                        .addAll(runsOf(lane.source, lane.number)));
+        return all;
     }
 
     /** Reads all the rows, and closes the reader. */

@@ -6,12 +6,15 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.recovery.RowCopy.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
@@ -40,6 +43,10 @@ final class Comparison {
     private final ExportColumns columns;
     private final List<Integer> keys;
     private final Set<String> logs;
+
+    /** What the edits that a restore has lost had killed, with what the table's own have. */
+    private final DeadSet dead;
+
     private final SortedMap<String, String> unreadable = new TreeMap<>();
 
     Comparison(KeptData data) {
@@ -50,11 +57,21 @@ final class Comparison {
                         .map(RestoreList.Restore::version)
                         .collect(Collectors.toCollection(TreeSet::new)));
         this.keys = columns.keys();
+        this.dead = data.table().map(table -> deadOf(data.stores(), table)).orElse(DeadSet.NONE);
         this.logs = data.table().stream()
                 .flatMap(table -> table.sources().stream())
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .map(Source::name)
                 .collect(Collectors.toSet());
+    }
+
+    private static DeadSet deadOf(Stores stores, Table table) {
+        return table.editStore()
+                .map(home -> stores.files(table, home)
+                        .deadFiles()
+                        .kept()
+                        .plus(stores.deadRows().of(table)))
+                .orElse(DeadSet.NONE);
     }
 
     ExportColumns columns() {
@@ -71,7 +88,11 @@ final class Comparison {
         try (Spill copies = new Spill()) {
             Sieve origins = new Sieve();
             new KeptReader(data).read(mapping -> collector(mapping, copies, origins));
-            if (copies.count() == 0) {
+            if (copies.count() == 0
+                    && dead.size()
+                            == data.table()
+                                    .map(table -> table.edits().deadOrigins())
+                                    .orElse(0L)) {
                 return;
             }
             data.table().ifPresent(table -> addShown(table, origins, copies));
@@ -116,12 +137,14 @@ final class Comparison {
     private void addShown(Table table, Sieve origins, Spill copies) {
         List<Integer> places =
                 IntStream.range(0, table.schema().columns().size()).boxed().toList();
-        new ShownRows(data.stores(), table).withOrigins(origin -> origins.mayHave(RowCopy.groupOf(origin)), row -> {
-            String group = RowCopy.groupOf(row.origin());
-            if (origins.mayHave(group)) {
-                copies.add(new RowCopy(group, Kind.SHOWN, row.origin(), "", 0, 0, ExportColumns.valuesOf(row, places)));
-            }
-        });
+        new ShownRows(data.stores(), table)
+                .withOrigins(origin -> dead.contains(origin) || origins.mayHave(RowCopy.groupOf(origin)), row -> {
+                    String group = RowCopy.groupOf(row.origin());
+                    if (dead.contains(row.origin()) || origins.mayHave(group)) {
+                        copies.add(new RowCopy(
+                                group, Kind.SHOWN, row.origin(), "", 0, 0, ExportColumns.valuesOf(row, places)));
+                    }
+                });
     }
 
     /** @param group the copies of one origin, in {@link RowCopy#ORDER} */
@@ -131,12 +154,14 @@ final class Comparison {
         shown.forEach(row -> deletions.stream()
                 .filter(deletion -> isSameRow(row, deletion))
                 .findFirst()
+                .or(() -> Optional.of(row).filter(same -> dead.contains(same.origin())))
                 .ifPresent(deletion -> found.accept(Verdict.DELETED, deletion)));
         List<RowCopy> distinct = distinct(only(Kind.KEPT, group));
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
-                boolean isOutdated = newer.stream().anyMatch(row -> isSameRow(row, copy))
+                boolean isOutdated = dead.contains(copy.origin())
+                        || newer.stream().anyMatch(row -> isSameRow(row, copy))
                         || deletions.stream().anyMatch(later -> later.token() > copy.token() && isSameRow(later, copy));
                 found.accept(isOutdated ? Verdict.OTHER : Verdict.MISSING, copy);
                 newer.add(copy);

@@ -13,6 +13,7 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -61,7 +62,13 @@ record ShownRows(Stores stores, Table table) {
         if (store instanceof LogStore log) {
             ranges.addAll(unpublished(log, source.lanes()));
         }
-        ranges.forEach(range -> FittingRows.readEach(range, rest -> store.read(rest, columns), action, notShown -> {}));
+        DeadSet dead = stores.deadRows().of(table);
+        Consumer<Row> ifLive = row -> {
+            if (!dead.contains(row.origin())) {
+                action.accept(row);
+            }
+        };
+        ranges.forEach(range -> FittingRows.readEach(range, rest -> store.read(rest, columns), ifLive, notShown -> {}));
     }
 
     /** No publisher takes a lane whose next records a collector has let go. */

@@ -1,6 +1,7 @@
 package io.fedcat.workers.salvage;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -28,13 +29,19 @@ import java.util.stream.IntStream;
  * @param files what is left in each of the file stores that were looked at
  * @param floors for each of the logs that were looked at, the first position of each of its lanes that a table may still show
  * @param firsts for the same lanes, the first position that can still be read. It may be below the floor.
+ * @param deadFiles those that are lost
  */
 public record Losses(
-        Table table, Map<String, FileRemains> files, Map<String, LaneVector> floors, Map<String, LaneVector> firsts) {
+        Table table,
+        Map<String, FileRemains> files,
+        Map<String, LaneVector> floors,
+        Map<String, LaneVector> firsts,
+        List<DeadFile> deadFiles) {
     static Losses find(WorkerContext context, Table table, Predicate<Source> wanted) {
         Map<String, FileRemains> files = new LinkedHashMap<>();
         Map<String, LaneVector> floors = new LinkedHashMap<>();
         Map<String, LaneVector> firsts = new LinkedHashMap<>();
+        List<DeadFile> deadFiles = new ArrayList<>();
         for (Source source : table.sources().stream().filter(wanted).toList()) {
             if (source.kind() == SourceKind.LOG) {
                 LogStore log = context.stores().log(table, source);
@@ -48,9 +55,13 @@ public record Losses(
                 // On an empty mount point, every file would seem lost.
                 context.stores().requireMarker(table, source);
                 files.put(source.name(), remains(context.stores().files(table, source), source));
+                deadFiles.addAll(context.stores()
+                        .files(table, source)
+                        .deadFiles()
+                        .lost(source.files().edits()));
             }
         }
-        return new Losses(table, files, floors, firsts);
+        return new Losses(table, files, floors, firsts, deadFiles);
     }
 
     /** Reads what the logs should still have, since a log's own check looks only at the two ends of each lane. */
@@ -83,6 +94,9 @@ public record Losses(
         List<String> lines = new ArrayList<>();
         files.forEach((source, remains) ->
                 remains.lost().forEach(what -> lines.add("in '%s', %s".formatted(source, what))));
+        deadFiles.forEach(file -> lines.add(
+                "the dead file %s is lost, so up to %d deleted rows, or old versions of updated ones, come back"
+                        .formatted(file.path(), file.origins())));
         for (String log : floors.keySet()) {
             trimmed(log)
                     .forEach(range -> lines.add("lane %d of '%s' no longer has the positions %d to %d"

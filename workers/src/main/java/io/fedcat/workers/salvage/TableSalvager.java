@@ -3,6 +3,7 @@ package io.fedcat.workers.salvage;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -10,6 +11,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -77,6 +79,9 @@ public final class TableSalvager {
                     changes.add(rebuild(turns, table, table.source(name)));
                 }
             });
+            if (!losses.deadFiles().isEmpty()) {
+                changes.add(withoutLostDeaths(turns, losses));
+            }
             if (!changes.isEmpty()) {
                 changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));
                 turns.any().commit(changes, 0, "salvaged the table").ifPresent(refusal -> {
@@ -145,12 +150,31 @@ public final class TableSalvager {
         return changes;
     }
 
+    private static Edit withoutLostDeaths(Turns turns, Losses losses) {
+        Table table = losses.table();
+        Source home = table.editStore().orElseThrow();
+        List<String> lost = losses.deadFiles().stream().map(DeadFile::path).toList();
+        return new Edit(
+                table.name(),
+                home.name(),
+                turns.token(home, ClaimKind.EDIT),
+                table.schema().id(),
+                table.edits().count(),
+                0,
+                lost,
+                null,
+                null,
+                0,
+                true,
+                null);
+    }
+
     private Fold rebuild(Turns turns, Table table, Source source) {
         long token = turns.token(source, ClaimKind.WRITE);
         FileStore store = context.stores().files(table, source);
         FileBounds bounds = source.files();
         Snapshot next = store.salvage(token, Projection.all(table, source), bounds);
-        long rows = store.count(next);
+        long rows = store.count(bounds.with(next, List.of()));
         if (rows < store.confirmedRows(token)) {
             // Before the commit, or the table would then look like one whose catalog has gone back.
             store.confirm(token, rows);

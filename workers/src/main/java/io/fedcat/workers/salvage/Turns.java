@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Every write and move claim on a table. While they are held, no bound of it changes. */
+/** Every write, move and edit claim on a table. While they are held, no bound of it changes. */
 final class Turns implements AutoCloseable {
     private record Key(String source, ClaimKind kind) {}
 
@@ -28,6 +28,9 @@ final class Turns implements AutoCloseable {
                     all.seize(context, source, ClaimKind.WRITE);
                     all.seize(context, source, ClaimKind.MOVE);
                 }
+            }
+            if (table.edits().any()) {
+                all.seize(context, table.editStore().orElseThrow(), ClaimKind.EDIT);
             }
             ConfirmedRows.ownFileStores(table).forEach(source -> all.seize(context, source, ClaimKind.WRITE));
             return all;

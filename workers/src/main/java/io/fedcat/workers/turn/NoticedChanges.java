@@ -22,11 +22,14 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Notices;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.ReturningLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -55,7 +58,7 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author)
      * @param table as of the schema that the change names
      */
     public Outcome<Receipt.Committed> commit(Table table, Change change) {
-        Outcome<Receipt.Committed> plain = submit(change);
+        Outcome<Receipt.Committed> plain = submit(table, change);
         if (!lacksNotice(plain) || !(change instanceof Noticeable noticeable)) {
             return plain;
         }
@@ -76,7 +79,7 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author)
                 throw new NoticeException(source, e);
             }
         }
-        Outcome<Receipt.Committed> outcome = submit(noticeable.asNoticed());
+        Outcome<Receipt.Committed> outcome = submit(table, noticeable.asNoticed());
         if (outcome instanceof Outcome.Refused) {
             tidy(posted, Notices::withdraw);
         } else if (outcome instanceof Outcome.Saved) {
@@ -85,8 +88,15 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author)
         return outcome;
     }
 
-    private Outcome<Receipt.Committed> submit(Change change) {
-        return await(catalog.submit(Commit.of(author, change)));
+    /** Commits the change as it is, without leaving any notice. */
+    public Outcome<Receipt.Committed> submit(Table table, Change change) {
+        Optional<Outcome<Receipt.Committed>> returned = change instanceof AttachSource attach
+                ? ReturningLog.attach(
+                        WorkerContext.of(catalog, stores, table.name(), author).withListener(event -> {}),
+                        table,
+                        attach)
+                : Optional.empty();
+        return returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
     }
 
     private static List<Source> placesFor(Table table, Change change) {

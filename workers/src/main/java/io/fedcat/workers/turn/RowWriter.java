@@ -14,6 +14,7 @@ import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
@@ -37,8 +38,13 @@ import org.slf4j.LoggerFactory;
 public final class RowWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RowWriter.class);
 
-    private static final Set<ErrorCode> LOST_RACES =
-            EnumSet.of(ErrorCode.CLAIM_ENDED, ErrorCode.SCHEMA_CHANGED, ErrorCode.ROW_SEALED, ErrorCode.ROW_LEFT);
+    private static final Set<ErrorCode> LOST_RACES = EnumSet.of(
+            ErrorCode.CLAIM_ENDED,
+            ErrorCode.SCHEMA_CHANGED,
+            ErrorCode.ROW_SEALED,
+            ErrorCode.ROW_LEFT,
+            ErrorCode.BOUND_BEHIND,
+            ErrorCode.CLAIM_HELD);
 
     private final WorkerContext context;
     private final Turn turn;
@@ -102,7 +108,7 @@ public final class RowWriter implements AutoCloseable {
     }
 
     /**
-     * Repeats a write that has lost a race with a takeover, a schema change or a mover, and so has had no effect.
+     * Repeats a write that has lost a race with a takeover, a schema change, an edit or a mover, and so has had no effect.
      *
      * @param write takes a new turn each time, and gives its commit's refusal, if any
      * @throws CatalogException on any other refusal, or once patience runs out
@@ -120,6 +126,10 @@ public final class RowWriter implements AutoCloseable {
 
     public Turn turn() {
         return turn;
+    }
+
+    public DeadSet deadRows() {
+        return stores.deadRows().of(table);
     }
 
     /** The table as it was once the claim had been granted. */

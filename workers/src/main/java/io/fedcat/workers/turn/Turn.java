@@ -44,7 +44,7 @@ public final class Turn implements AutoCloseable {
     private final TableClient catalog;
     private final HeldClaim held;
     private final StallWatch watch;
-    private boolean saved;
+    private long savedVersion;
 
     private Turn(WorkerContext context, Claim claim) {
         this.context = context;
@@ -178,13 +178,18 @@ public final class Turn implements AutoCloseable {
             report(Step.REFUSED, rows, problem.toString(), new CatalogException(problem));
             return Optional.of(problem);
         }
-        saved = true;
+        savedVersion = outcome.orThrow().version();
         report(onceSaved, rows, what + " at version " + outcome.orThrow().version());
         return Optional.empty();
     }
 
     boolean hasSaved() {
-        return saved;
+        return savedVersion > 0;
+    }
+
+    /** That of the last commit that was saved in this turn, or 0. */
+    public long savedVersion() {
+        return savedVersion;
     }
 
     public void report(Step step, long rows, String detail) {

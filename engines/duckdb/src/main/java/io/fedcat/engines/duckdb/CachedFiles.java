@@ -39,7 +39,7 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
         Map<Split.OfCache, LocalFile> files = new ConcurrentHashMap<>();
         Stream.concat(parts, cached.stream().filter(Split.OfCache::whole))
                 .limit(max)
-                .forEach(split -> scan.fileOf(split)
+                .forEach(split -> scan.fileOf(stores, split)
                         .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
                         .ifPresent(file -> files.put(split, file)));
         if (!files.isEmpty()) {

@@ -42,8 +42,9 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
     /** For {@code atEnd}, see {@link LocalFile#of}. */
     static List<LocalFile> localFiles(
             List<Split.OfFile> splits, Stores stores, TableScan scan, Source source, Consumer<Runnable> atEnd) {
-        List<Split.OfFile> files =
-                splits.stream().flatMap(split -> scan.fileOf(split).stream()).toList();
+        List<Split.OfFile> files = splits.stream()
+                .flatMap(split -> scan.fileOf(stores, split).stream())
+                .toList();
         List<FileAccess> access = (source.showsAttachedTable() ? files.parallelStream() : files.stream())
                 .map(split -> scan.access(stores, split))
                 .toList();

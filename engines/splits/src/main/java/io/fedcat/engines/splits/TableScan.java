@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Turns one table of a cut into splits, and reads them. It never calls the catalog, so it works while the catalog is
@@ -134,10 +135,31 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /**
      * The file that has a split's rows, if an engine may decode it by itself, which is many times as fast as {@link #batches}.
-     * Every engine asks here. A cached file is named as one of the table's own file store, and may have rows that the split does
+     * Every engine asks here. It is empty for a file with dead rows. A cached file is named as one of the table's own file store, and may have rows that the split does
      * not want.
      */
-    public Optional<Split.OfFile> fileOf(Split split) {
+    public Optional<Split.OfFile> fileOf(Stores stores, Split split) {
+        return fileToMask(split)
+                .filter(file -> !hasDead()
+                        || maskIfKnown(stores, split)
+                                .filter(RoaringBitmap::isEmpty)
+                                .isPresent());
+    }
+
+    /** The {@link #mask}. It is empty if a cached file is gone or damaged, and its split must be read through {@link #batches}. */
+    public Optional<RoaringBitmap> maskIfKnown(Stores stores, Split split) {
+        if (!(split instanceof Split.OfCache) || !hasDead()) {
+            return Optional.of(mask(stores, split));
+        }
+        try {
+            return Optional.of(stores.cache(table).fetch(() -> mask(stores, split), late -> {}));
+        } catch (StoreException goneDamagedOrSilent) {
+            return Optional.empty();
+        }
+    }
+
+    /** As {@link #fileOf}, but also if the file has dead rows. It is for an engine that applies their {@link #mask} by itself. */
+    public Optional<Split.OfFile> fileToMask(Split split) {
         if (split instanceof Split.OfCache cached) {
             return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
         }
@@ -146,22 +168,37 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** How many rows {@link #batches} would give, if that is known exactly without opening anything. */
     public OptionalLong exactRows(Split split) {
-        return split instanceof Split.OfCache cached
-                        && cached.whole()
-                        && fileOf(split).isPresent()
+        return split instanceof Split.OfCache cached && cached.whole() && !hasDead()
                 ? OptionalLong.of(cached.file().rows())
                 : OptionalLong.empty();
     }
 
     /** As {@link #fileOf}, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */
     public Optional<Split.OfFile> wholeFileOf(Stores stores, Split split) {
-        return fileOf(split)
+        return fileOf(stores, split)
                 .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)));
     }
 
     /** The rows of a split. Whatever an engine does not decode {@linkplain #fileOf by itself} comes through here. */
     public BatchReader batches(Stores stores, Split split) {
-        return stored(stores, split);
+        return stores.deadRows().of(table).dropFrom(stored(stores, split));
+    }
+
+    /**
+     * The numbers of the dead rows in the file of a split. An engine that reads the file by itself must leave them out.
+     *
+     * @param split of a file or of the cache. For a part of a cached file, the numbers still count all of the file's rows.
+     */
+    public RoaringBitmap mask(Stores stores, Split split) {
+        Source source = table.source(split.source());
+        return split instanceof Split.OfCache cached
+                ? stores.deadRows().maskOfCached(table, source, cached.ranges(), cached.file())
+                : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
+    }
+
+    /** Whether the cut has any dead row. If not, every mask is empty, and a file has as many rows as it says. */
+    public boolean hasDead() {
+        return !table.edits().dead().isEmpty();
     }
 
     /** The same rows one by one. */
@@ -169,7 +206,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return batches(stores, split).rows();
     }
 
-    private BatchReader stored(Stores stores, Split split) {
+    /** The rows of a split with the dead ones that it still holds, for those who account for a store's contents. */
+    public BatchReader stored(Stores stores, Split split) {
         if (split instanceof Split.OfCache cached) {
             return readCached(stores, cached);
         }

@@ -7,7 +7,9 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.stores.row.Values;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -48,7 +50,7 @@ public final class Wire {
         return new TableScan(table, in.list(same -> same.oneOf(schema)), readFilter(in, schema));
     }
 
-    /** A file's ranges stay behind, since they have done their work. */
+    /** A file's ranges stay behind, since they have done their work. Only those of its origins are still needed. */
     public static byte[] encode(Split split) {
         ByteWriter out = new ByteWriter().text(split.source());
         if (split instanceof Split.OfFile ofFile) {
@@ -77,10 +79,28 @@ public final class Wire {
 
     private static void write(ByteWriter out, DataFile file) {
         out.text(file.path()).number(file.rows()).number(file.bytes());
+        for (Column origin : OriginColumns.ALL) {
+            DataFile.Range range = file.rangeOf(origin.id());
+            out.flag(range != null);
+            if (range != null) {
+                out.text(Values.text(range.least())).text(Values.text(range.most()));
+            }
+        }
     }
 
     private static DataFile readFile(ByteReader in) {
-        return new DataFile(in.text(), in.number(), in.number(), Map.of());
+        String path = in.text();
+        long rows = in.number();
+        long bytes = in.number();
+        Map<Integer, DataFile.Range> ranges = new HashMap<>();
+        for (Column origin : OriginColumns.ALL) {
+            if (in.flag()) {
+                ranges.put(
+                        origin.id(),
+                        new DataFile.Range(Values.fit(in.text(), origin.type()), Values.fit(in.text(), origin.type())));
+            }
+        }
+        return new DataFile(path, rows, bytes, ranges);
     }
 
     private static void write(ByteWriter out, LaneRange range) {

@@ -4,10 +4,12 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.verify.Finding.Kind;
 import io.fedcat.engines.verify.Runs.Run;
 import io.fedcat.model.report.RowCounts;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -49,6 +51,11 @@ final class Census {
         }
     }
 
+    /** Call it after the scan. A dead row may be in a store still, or have been dropped. */
+    synchronized void sawDead(Origin origin) {
+        runsOf(new Lane(origin.source(), origin.lane())).add(new Run(origin.position(), origin.position() + 1));
+    }
+
     synchronized void counted(Split split, long count) {
         rows.merge(split.source(), count, Long::sum);
     }
@@ -75,6 +82,10 @@ final class Census {
 
     /** A deleted row leaves no mark, so the rows that are absent are a gap only if they outnumber the deletions. */
     private void reportHoles(Stores stores, RowCounts counts) {
+        Lane written = new Lane(Edits.SOURCE, 0);
+        runsOf(written)
+                .holesBelow(table.edits().written())
+                .forEach(hole -> report(Kind.GAP, hole.to() - hole.from(), written.describe(hole) + " have no row"));
         Map<String, Long> absent = new LinkedHashMap<>();
         for (Source source : table.sources()) {
             if (source.kind() != SourceKind.FILES) {

@@ -11,6 +11,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
@@ -41,12 +42,28 @@ public final class Verifier {
     private final TableScan scan;
     private final Census census;
     private final Overlaps overlaps;
+    private final DeadSet dead;
 
     private Verifier(Stores stores, Table table, LanesBegin lanesBegin) {
         this.stores = stores;
         this.scan = TableScan.of(table);
         this.census = new Census(table, lanesBegin);
         this.overlaps = new Overlaps(table, Overlaps.MAX_KEYS);
+        this.dead = deadOf(stores, table, census);
+    }
+
+    private static DeadSet deadOf(Stores stores, Table table, Census census) {
+        try {
+            DeadSet dead = stores.deadRows().of(table);
+            long repeated = table.edits().deadOrigins() - dead.size();
+            if (repeated > 0) {
+                census.report(Kind.DUPLICATE, repeated, "%d rows were deleted or updated twice".formatted(repeated));
+            }
+            return dead;
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, 0, String.valueOf(e.getMessage()));
+            return DeadSet.NONE;
+        }
     }
 
     /**
@@ -67,6 +84,7 @@ public final class Verifier {
                 .findings()
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
+        verifier.dead.forEach(verifier.census::sawDead);
         return verifier.census.conclude(stores, counts);
     }
 
@@ -149,9 +167,8 @@ public final class Verifier {
     }
 
     private void read(Split split) {
-        try (BatchReader rows = scan.batches(stores, split)) {
+        try (BatchReader rows = scan.stored(stores, split)) {
             long count = count(rows, split);
-            census.counted(split, count);
             if (split instanceof Split.OfFile && count != split.mostRows()) {
                 census.report(
                         Kind.MISSING,
@@ -172,7 +189,9 @@ public final class Verifier {
         int source = scan.table().sources().stream().map(Source::name).toList().indexOf(split.source());
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
             count += batch.size();
-            overlaps.saw(source, batch);
+            Batch live = dead.dropFrom(batch);
+            census.counted(split, live.size());
+            overlaps.saw(source, live);
             for (int row = 0; row < batch.size(); row++) {
                 grow(growing, batch.origin(row), split);
             }

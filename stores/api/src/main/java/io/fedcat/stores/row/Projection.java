@@ -32,6 +32,7 @@ public final class Projection {
     private final String source;
     private final SourceKind kind;
     private final @Nullable Snapshot attached;
+    private final boolean mayHaveDeadRows;
     private final List<Column> columns;
     private final List<Field> fields;
     private final FirstPositions firstPositions;
@@ -46,6 +47,7 @@ public final class Projection {
         this.source = source.name();
         this.kind = source.kind();
         this.attached = source.showsAttachedTable() ? source.files().snapshot() : null;
+        this.mayHaveDeadRows = attached == null && !table.edits().dead().isEmpty();
         this.columns = List.copyOf(columns);
         this.fields = List.copyOf(fields);
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
@@ -92,6 +94,11 @@ public final class Projection {
     /** The snapshot of somebody else's table that the source shows, if it does. */
     public @Nullable Snapshot attached() {
         return attached;
+    }
+
+    /** If so, a file store lists each file with the ranges of its origins too, under their field ids. */
+    public boolean mayHaveDeadRows() {
+        return mayHaveDeadRows;
     }
 
     public List<Column> columns() {

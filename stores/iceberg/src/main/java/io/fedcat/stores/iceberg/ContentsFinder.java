@@ -50,6 +50,11 @@ final class ContentsFinder {
      * @throws StoreException if a store cannot be read or written
      */
     synchronized SnapshotContents find(Table table) {
+        if (!table.edits().dead().isEmpty()) {
+            throw new NotExportableException(
+                    "expected %s to have no deleted or updated rows, which a snapshot cannot hide yet; found some. Query it with fedcat sql or a plugin"
+                            .formatted(table.name()));
+        }
         long began = System.nanoTime();
         Source home = TableCache.homeOf(table)
                 .orElseThrow(() -> new NotExportableException(

@@ -16,6 +16,8 @@ import io.fedcat.stores.Traces;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Slices;
+import io.fedcat.stores.dead.DeadFiles;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
@@ -28,6 +30,7 @@ import io.fedcat.stores.iceberg.parquet.FooterCheck;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
@@ -37,8 +40,11 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataFile;
@@ -71,6 +77,7 @@ final class IcebergStore implements FileStore {
     private final Confirmations confirmations;
     private final ManifestCache manifests = new ManifestCache();
     private final AttachedFiles attachedFiles;
+    private final IcebergDeadFiles deadFiles;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -79,6 +86,7 @@ final class IcebergStore implements FileStore {
         this.fence = new RestoreFence(io, layout);
         this.cache = new IcebergCache(io, layout, tenancy.restoredAt());
         this.attachedFiles = new AttachedFiles(io, manifests);
+        this.deadFiles = new IcebergDeadFiles(io, layout, this::admit, this::keptBelow);
         this.readBack = new ReadBack(io, layout);
         this.misread = new MisreadFiles(layout);
         this.confirmations = new Confirmations(io, layout);
@@ -158,6 +166,20 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public long count(FileBounds bounds) {
+        long count = bounds.edits().count()
+                + bounds.manifests().stream().mapToLong(Manifest::rows).sum();
+        Snapshot snapshot = bounds.snapshot();
+        if (snapshot == null || snapshot.wasAttached()) {
+            return count + (snapshot == null ? 0 : count(snapshot));
+        }
+        StoredSnapshot stored = load(snapshot);
+        return count
+                + stored.droppedRows()
+                + stored.listings().stream().mapToLong(Listing::countRows).sum();
+    }
+
+    @Override
     public void requireAllFiles(FileBounds bounds) {
         Snapshot snapshot = bounds.snapshot();
         List<Listing> folded = snapshot == null || snapshot.wasAttached()
@@ -166,6 +188,7 @@ final class IcebergStore implements FileStore {
         DataFileCensus census = new DataFileCensus(io, layout);
         attempt("list", () -> {
             Stream.concat(folded.stream(), loose(bounds)).forEach(census::require);
+            deadFiles.lost(bounds.edits(), census).forEach(deadFiles::read);
             return census;
         });
     }
@@ -287,6 +310,39 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public Snapshot dropDead(
+            long token, Projection columns, Snapshot base, List<io.fedcat.stores.DataFile> files, DeadSet dead) {
+        admit(token);
+        StoredSnapshot stored = load(base);
+        Set<String> paths = files.stream().map(file -> file.path()).collect(Collectors.toSet());
+        List<DataFile> replaced = stored.listings().stream()
+                .flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream())
+                .filter(file -> paths.contains(layout.resolve(file.location())))
+                .toList();
+        LongAdder dropped = new LongAdder();
+        List<DataFile> written;
+        try (BatchReader all = BatchReader.concat(files, file -> batches(file, columns))) {
+            written = writer(token, columns).write(all.map(batch -> {
+                Batch live = dead.dropFrom(batch);
+                dropped.add(batch.size() - live.size());
+                return live;
+            }));
+        }
+        written.forEach(file -> readBack.dataFile(file, columns));
+        return attempt(
+                "compact",
+                () -> readBack.snapshot(
+                        next(token, columns, stored).dropping(replaced, written, stored.droppedRows() + dropped.sum()),
+                        stored.listings(),
+                        -dropped.sum()));
+    }
+
+    @Override
+    public DeadFiles deadFiles() {
+        return deadFiles;
+    }
+
+    @Override
     public FileRemains remains(FileBounds bounds) {
         return attempt("list", () -> new Remains(io, layout).of(bounds));
     }
@@ -364,13 +420,17 @@ final class IcebergStore implements FileStore {
     @Override
     public void readKept(FileBounds shown, long alsoBelow, KeptRows into) {
         attempt("list", () -> {
-            long untaken = fence.highest() < tenancy.restoredAt() ? tenancy.restoredAt() : 0;
-            long below = Math.max(fence.keptBelow(), Math.max(untaken, alsoBelow));
+            long below = Math.max(keptBelow(), alsoBelow);
             if (below > 0) {
                 new KeptFiles(io, layout).read(below, remains(shown).files(), into);
             }
             return below;
         });
+    }
+
+    /** The token below which files are kept, or will be once a restored table takes the store over. */
+    private long keptBelow() {
+        return Math.max(fence.keptBelow(), fence.highest() < tenancy.restoredAt() ? tenancy.restoredAt() : 0);
     }
 
     @Override

@@ -107,11 +107,23 @@ final class NextSnapshot implements TableOperations {
     }
 
     Snapshot replacing(List<DataFile> files, DataFile replacement) {
+        return replacing(files, List.of(replacement));
+    }
+
+    private Snapshot replacing(List<DataFile> files, List<DataFile> replacements) {
         RewriteFiles rewrite = table().newRewrite()
-                .validateFromSnapshot(current.currentSnapshot().snapshotId())
-                .addFile(inThisTable(replacement));
+                .validateFromSnapshot(current.currentSnapshot().snapshotId());
+        replacements.forEach(file -> rewrite.addFile(inThisTable(file)));
         files.forEach(rewrite::deleteFile);
         return save(rewrite);
+    }
+
+    /** @param droppedRows how many dead rows have been dropped in all, with these */
+    Snapshot dropping(List<DataFile> files, List<DataFile> replacements, long droppedRows) {
+        current = TableMetadata.buildFrom(current)
+                .setProperties(Map.of(StoredSnapshot.DROPPED_ROWS, Long.toString(droppedRows)))
+                .build();
+        return replacing(files, replacements);
     }
 
     private static TableMetadata.Builder from(StoredSnapshot base) {

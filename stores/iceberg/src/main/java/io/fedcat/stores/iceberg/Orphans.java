@@ -87,6 +87,7 @@ final class Orphans {
 
     private void spare(List<Retention.Store> retained) {
         for (Retention.Store store : retained) {
+            store.deadFiles().forEach(this::spare);
             // An attached snapshot lists no file of ours, and its owner may have expired it.
             store.snapshots().stream()
                     .filter(snapshot -> !snapshot.wasAttached())

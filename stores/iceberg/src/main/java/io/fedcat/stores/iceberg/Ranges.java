@@ -36,7 +36,7 @@ final class Ranges {
     private final Map<Integer, Field> byColumn = new HashMap<>();
 
     /**
-     * @param fields those of the projection's columns
+     * @param fields those of the projection's columns, and then the origin's
      * @param written every schema that the files may have been written under
      */
     Ranges(Projection projection, List<FileField> fields, List<Schema> written) {
@@ -48,6 +48,11 @@ final class Ranges {
                 byColumn.put(
                         projection.columns().get(i).id(),
                         new Field(field.id(), field.type(), IcebergTypes.of(field.type())));
+            }
+        }
+        if (projection.mayHaveDeadRows()) {
+            for (FileField field : fields.subList(projection.size(), fields.size())) {
+                byColumn.put(field.id(), new Field(field.id(), field.type(), IcebergTypes.of(field.type())));
             }
         }
     }

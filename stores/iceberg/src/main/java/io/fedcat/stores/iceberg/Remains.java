@@ -94,7 +94,7 @@ final class Remains {
     /** A fold and the compaction that follows it share a token, and have the same rows. */
     long rowsOfSnapshot(long token) {
         return snapshots(other -> other == token)
-                .mapToLong(snapshot -> of(snapshot).rows())
+                .mapToLong(snapshot -> of(snapshot).rows() + snapshot.droppedRows())
                 .max()
                 .orElse(0);
     }

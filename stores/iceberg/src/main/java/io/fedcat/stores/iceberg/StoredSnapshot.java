@@ -19,6 +19,8 @@ import org.apache.iceberg.io.FileIO;
  * of the file and of the snapshot's manifest list.
  */
 record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
+    static final String DROPPED_ROWS = "fedcat.dropped-rows";
+
     /**
      * Writes the metadata file of a table's current snapshot, and returns its path.
      *
@@ -58,6 +60,11 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
 
     static TableMetadata readMetadata(FileIO io, String path) {
         return MetadataJson.parse(path, MetadataJson.read(io, path));
+    }
+
+    /** How many dead rows compactions have left out so far. Without them, a sound catalog would look like one that has gone back. */
+    long droppedRows() {
+        return table.propertyAsLong(DROPPED_ROWS, 0);
     }
 
     List<Listing> listings() {

@@ -1,0 +1,20 @@
+package io.fedcat.stores.dead;
+
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Edits;
+import java.util.List;
+
+/** The dead files of one file store. Their names carry their writers' tokens, so they are collected like its other files. */
+public interface DeadFiles {
+    /** Writes a durable file, and reads it back. The set must not be empty. */
+    DeadFile write(long token, DeadSet origins);
+
+    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
+    DeadSet read(DeadFile file);
+
+    /** Those of these files that the store's listing lacks. */
+    List<DeadFile> lost(Edits edits);
+
+    /** The origins in the files that a restore found. Some may be of edits that were never saved. */
+    DeadSet kept();
+}

@@ -1,0 +1,125 @@
+package io.fedcat.workers.edit;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.ConfirmedRows;
+import io.fedcat.workers.turn.Patience;
+import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Deletes, updates and inserts rows in any of a table's own stores, as one commit. It is safe for any threads.
+ *
+ * <p>The changes are first worked out under no claim. If another edit, a correction or an alter has overtaken them, they are worked out again
+ * under the edit claim, which keeps the first two waiting.
+ */
+public final class Editor {
+    private static final Set<ErrorCode> OVERTAKEN = EnumSet.of(
+            ErrorCode.RANGE_CORRECTED, ErrorCode.SCHEMA_CHANGED, ErrorCode.BOUND_BEHIND, ErrorCode.SNAPSHOT_MOVED);
+
+    /** @param version the first that shows the changes, or the one that was read if there are none */
+    public record Saved(long version, long killed, long added) {}
+
+    private final WorkerContext context;
+
+    public Editor(WorkerContext context) {
+        this.context = context;
+    }
+
+    /**
+     * @param plan works the changes out on a new cut each time
+     * @throws CatalogException if they are refused, and then nothing has changed
+     * @throws io.fedcat.workers.turn.UnknownOutcomeException if the catalog fell silent. All or none are saved.
+     */
+    public Saved apply(Supplier<RowChanges> plan) {
+        return apply(plan, List::of);
+    }
+
+    /** @param alongside gives the commit's other changes, for the last plan. They are saved even if no row changes. */
+    public Saved apply(Supplier<RowChanges> plan, Supplier<List<Change>> alongside) {
+        TableClient catalog = new TableClient(context);
+        // First, since the catalog does not remember the corrections from before it had this level.
+        catalog.level().require(FormatLevel.LEVEL_12, "changing rows outside a row store");
+        RowChanges changes = plan.get();
+        Patience patience = new Patience(context.patience());
+        while (!changes.isEmpty()) {
+            try (Turn turn = Turn.await(context, homeOf(changes.read()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
+                while (!changes.isEmpty()) {
+                    Optional<Problem> refusal = commit(turn, changes, alongside);
+                    if (refusal.isEmpty()) {
+                        return new Saved(turn.savedVersion(), changes.killed().size(), changes.addedRows());
+                    }
+                    ErrorCode code = refusal.get().code();
+                    if (!(OVERTAKEN.contains(code) || code == ErrorCode.CLAIM_ENDED) || !patience.pause()) {
+                        throw new CatalogException(refusal.get());
+                    }
+                    changes = plan.get();
+                    if (code == ErrorCode.CLAIM_ENDED) {
+                        break;
+                    }
+                }
+            }
+        }
+        List<Change> others = alongside.get();
+        if (!others.isEmpty()) {
+            catalog.save(others);
+        }
+        return new Saved(changes.version(), 0, 0);
+    }
+
+    /** @throws CatalogException if the table cannot be edited */
+    public static Source homeOf(Table table) {
+        return table.editStore()
+                .orElseThrow(() -> ErrorCode.WRONG_SOURCE_KIND.exception(
+                        "expected %s to have a file store of its own, in which to record changed rows; found none. Attach a source of kind files",
+                        table.name()));
+    }
+
+    private Optional<Problem> commit(Turn turn, RowChanges changes, Supplier<List<Change>> alongside) {
+        Table table = turn.table();
+        Table read = changes.read();
+        if (table.schema().id() != read.schema().id() || table.restoredAt() != read.restoredAt()) {
+            return Optional.of(new Problem(
+                    ErrorCode.SCHEMA_CHANGED,
+                    "expected %s to keep its schema; found that it keeps changing".formatted(table.name())));
+        }
+        DeadSet killed = changes.killed();
+        // After a reset, a row that was passed over as dead may be alive.
+        if (table.edits().resetAt() != read.edits().resetAt()
+                || killed.minus(context.stores().deadRows().of(table)).size() < killed.size()) {
+            return Optional.of(new Problem(
+                    ErrorCode.BOUND_BEHIND,
+                    "expected the rows of %s to stay as they were read; found some changed".formatted(table.name())));
+        }
+        ConfirmedRows.requireShown(context, table, homeOf(table), turn.token());
+        List<Change> all = new ArrayList<>();
+        all.add(StagedEdit.of(
+                context.stores(),
+                table,
+                turn.token(),
+                killed,
+                changes.added(),
+                killed.isEmpty() ? 0 : changes.version()));
+        all.addAll(alongside.get());
+        long rows = Math.max(killed.size(), changes.addedRows());
+        String what = "an edit of " + rows + " rows";
+        turn.report(Step.STAGED, rows, what);
+        return turn.commit(all, rows, what);
+    }
+}

@@ -1,0 +1,221 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static io.fedcat.workers.fixture.Shipments.setStatus;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.client.PinnedCut;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.engines.splits.Wire;
+import io.fedcat.engines.verify.Finding;
+import io.fedcat.engines.verify.Verification;
+import io.fedcat.engines.verify.Verifier;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.salvage.TableSalvager;
+import io.fedcat.workers.turn.NoticedChanges;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The ids from 0 are in the files, those from 100 in the row store, and those from 200 to 299 in the log. */
+class EditorIT extends OnOneTable {
+    @BeforeEach
+    void fillEveryStore() {
+        shipments.handOff(100);
+        shipments.ingest(ROWS, 100);
+        shipments.ingest(LOG, 100);
+    }
+
+    @Test
+    void changesOutlastMovesAndCompactionsAndAPinnedCutKeepsTheOldRows() {
+        Table pinned = shipments.pin("before" + shipments.name().name());
+        Map<Long, Map<String, Object>> before = shipments.scan(pinned);
+        List<Correction> batch = new ArrayList<>(
+                List.of(setStatus(1, "a"), setStatus(101, "b"), setStatus(201, "c"), setStatus(1, "d")));
+        LongStream.range(0, 300).filter(id -> id % 3 == 0).forEach(id -> batch.add(deletion(id)));
+        assertThat(correct(batch)).isEmpty();
+        assertSound();
+
+        shipments.moveEverythingToFiles();
+        assertSound();
+        Table table = shipments.table();
+        assertThat(shipments
+                        .stores()
+                        .files(table, table.source(FILES))
+                        .count(requireNonNull(table.source(FILES).files().snapshot())))
+                .as("the files hold no dead row")
+                .isEqualTo(200);
+        assertThat(correct(List.of(setStatus(1, "e"), setStatus(3, "revived"))))
+                .containsExactly(setStatus(3, "revived"));
+        shipments.collect();
+        assertSound();
+        assertThat(shipments.stores().log(table, table.source(LOG)).kept()).isEmpty();
+        assertThat(shipments.stores().rows(table, table.source(ROWS)).kept()).isEmpty();
+        assertThat(shipments.scan(pinned)).isEqualTo(before);
+    }
+
+    @Test
+    void aCorrectionInPlacePassesOverADeadRow() {
+        correct(List.of(deletion(1), setStatus(101, "updated")));
+
+        assertThat(shipments.correct(setStatus(101, "lost"))).isFalse();
+        assertThat(shipments.correct(setStatus(102, "in place"))).isTrue();
+        assertThat(correct(List.of(setStatus(101, "again")))).isEmpty();
+        assertSound();
+    }
+
+    @Test
+    void aKeyThatIsNowhereEditsNothing() {
+        assertThat(correct(List.of(setStatus(101, "in place"), deletion(999)))).containsExactly(deletion(999));
+
+        assertThat(shipments.table().edits()).isEqualTo(Edits.NONE);
+        assertSound();
+    }
+
+    @Test
+    void anEditThatACorrectionOrAnotherEditHasOvertakenIsWorkedOutAgain() {
+        for (long id : List.of(101L, 1L)) {
+            Correction weighing = Correction.update(Map.of("id", id), Map.of("weight", 7));
+            List<Long> plans = new ArrayList<>();
+            new Editor(shipments.context("slow")).apply(() -> {
+                RowChanges changes = withStatus(id, "slow");
+                plans.add(changes.version());
+                if (plans.size() == 1) {
+                    correct(List.of(weighing));
+                }
+                return changes;
+            });
+            shipments.expectApplied(setStatus(id, "slow"));
+            assertThat(plans).hasSize(2);
+            assertSound();
+        }
+    }
+
+    @Test
+    void deletedRecordsStayDeletedWhenTheirLogReturnsUnderAnotherName() {
+        correct(List.of(deletion(250)));
+        Source log = shipments.table().source(LOG);
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG, true));
+        Table table = shipments.table();
+        SourceSpec again = SourceSpec.log("again", log.location(), 4)
+                .startingAt(log.lanes().start())
+                .identifiedAs(requireNonNull(log.lanes().identity()));
+
+        new NoticedChanges(shipments.client(), shipments.stores(), "ana")
+                .commit(table, new AttachSource(table.name(), table.schema().id(), again))
+                .orThrow();
+
+        shipments.assertExact();
+    }
+
+    @Test
+    void aLostDeadFileFailsEveryReaderUntilASalvageGivesItUp() throws IOException {
+        Map<String, Object> deleted =
+                requireNonNull(shipments.scan(shipments.table()).get(1L));
+        correct(List.of(deletion(1)));
+        Table table = shipments.table();
+        Files.delete(dir.resolve(
+                FILES + "/fedcat/" + Tenancy.of(table, table.source(FILES)).directoryName() + "/metadata/"
+                        + table.edits().dead().get(0).path()));
+
+        try (Stores fresh = new Stores()) {
+            assertThatThrownBy(() -> TableScan.of(table).rows(fresh).toList()).isInstanceOf(MissingDataException.class);
+            assertThatThrownBy(() -> fresh.requireSound(table, table.source(FILES)))
+                    .isInstanceOf(MissingDataException.class);
+            assertThat(Verifier.verify(fresh, table).findings())
+                    .extracting(Finding::kind)
+                    .contains(Finding.Kind.MISSING);
+        }
+        TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
+        assertThat(salvager.findLosses().describe()).singleElement().asString().contains("up to 1 deleted rows");
+        salvager.salvage();
+        shipments.expect(deleted);
+        assertSound();
+    }
+
+    @Test
+    void onlyAFileThatMayHaveADeadRowIsKeptFromAnEnginesOwnReader() {
+        shipments.handOff(100);
+        correct(List.of(deletion(7)));
+        TableScan scan = TableScan.of(shipments.table());
+
+        try (Stream<Split> files = scan.splits(shipments.stores(), scan.table().source(FILES))) {
+            List<Split> splits =
+                    files.map(split -> Wire.decodeSplit(Wire.encode(split))).toList();
+            assertThat(splits)
+                    .extracting(split -> scan.fileOf(shipments.stores(), split).isPresent())
+                    .containsExactly(false, true);
+            List<Row> stored =
+                    scan.stored(shipments.stores(), splits.get(0)).rows().toList();
+            assertThat(scan.mask(shipments.stores(), splits.get(0)).stream()
+                            .mapToObj(row -> stored.get(row).get(0)))
+                    .containsExactly(7L);
+            assertThat(((Split.OfFile) splits.get(1)).file().rangeOf(DataFile.ORIGIN_POSITION))
+                    .isNotNull();
+        }
+    }
+
+    private RowChanges withStatus(long id, String status) {
+        PinnedCut cut = shipments.client().cut(shipments.name()).join();
+        RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
+        Row row = TableScan.of(cut.table()).rows(shipments.stores()).toList().stream()
+                .filter(each -> each.values().get(0).equals(id))
+                .findAny()
+                .orElseThrow();
+        changes.kill(row.origin());
+        changes.add(Arrays.asList(id, status, row.get(2)));
+        return changes.build();
+    }
+
+    private List<Correction> correct(List<Correction> corrections) {
+        List<Correction> missed = new TableCorrector(shipments.context("corrector"), ROWS).apply(corrections);
+        corrections.forEach(shipments::expectApplied);
+        return missed;
+    }
+
+    private void assertSound() {
+        shipments.assertExact();
+        Verification verification = Verifier.verify(
+                shipments.stores(),
+                shipments.table(),
+                Verifier.LanesBegin.AT_ZERO,
+                shipments.client().rowCounts(shipments.name()).join());
+        assertThat(verification.findings()).isEmpty();
+        assertThat(verification.rows().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isEqualTo(shipments.scan(shipments.table()).size());
+    }
+
+    private static Correction deletion(long id) {
+        return Correction.deletion(Map.of("id", id));
+    }
+}
