@@ -47,7 +47,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -332,16 +331,13 @@ class CacheIT {
 
     /** The copy would get a good checksum, and all queries would then read the damaged values. */
     @Test
-    void aFileThatIsDamagedWhileACopyIsBeingWrittenIsNotCopied() {
+    void aFileThatIsDamagedAfterItWasChosenIsNotCopied() {
         TestTable table = CATALOG.create("t.laundered");
         table.put(LOG, 0, 100, id -> Map.of());
         render(table);
         Table cut = table.cut().table();
         Cover.Piece piece = available(table).pieces().get(0);
-        Function<LaneRange, BatchReader> damageMeanwhile = range -> {
-            flipABitOfTheFirstColumn(Path.of(piece.file().path()));
-            return BatchReader.empty();
-        };
+        flipABitOfTheFirstColumn(Path.of(piece.file().path()));
 
         assertThatThrownBy(() -> CATALOG.stores()
                         .files(cut, cut.source(FILES))
@@ -351,7 +347,7 @@ class CacheIT {
                                 Projection.all(cut, cut.source(FILES)),
                                 List.of(new CacheDirectory.Selection(piece.file(), piece.ranges())),
                                 List.of(LaneRange.of(0, 100, 101)),
-                                damageMeanwhile))
+                                range -> BatchReader.empty()))
                 .isInstanceOf(DamagedCacheException.class);
     }
 

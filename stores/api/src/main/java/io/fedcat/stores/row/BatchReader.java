@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public interface BatchReader extends Reader<Batch> {
     /** A store's side of a reader. */
     interface Filler extends AutoCloseable {
-        /** Adds the next row, or returns false after the last. If it throws, it stays at that row. */
+        /** Adds the next row or passes a position that has none, or returns false after the last. If it throws, it stays at that row. */
         boolean addNext(Batch.Builder batch);
 
         @Override

@@ -37,9 +37,9 @@ final class AvroRecords {
         this.columns = columns;
     }
 
-    /** Adds the record that takes the bytes from {@code start} on to a batch. */
-    void decode(int lane, long position, Schema schema, byte[] value, int start, Batch.Builder batch) {
-        BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, value.length - start, bytes);
+    /** Adds the record in these bytes to a batch. */
+    void decode(int lane, long position, Schema schema, byte[] value, int start, int length, Batch.Builder batch) {
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, length, bytes);
         bytes = in;
         @Nullable Object[] values = new Object[columns.size()];
         try {
@@ -52,7 +52,7 @@ final class AvroRecords {
             throw columns.misfit(lane, position, "expected an Avro record of its schema; " + e);
         }
         columns.add(lane, position, values, batch);
-        batch.countRead(value.length);
+        batch.countRead(length);
     }
 
     /** A bare string, say, would otherwise be a row of nulls. */

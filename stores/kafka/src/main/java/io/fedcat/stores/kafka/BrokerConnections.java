@@ -1,10 +1,9 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.model.change.LaneRange;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +17,6 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +33,6 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -44,7 +41,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
@@ -65,10 +61,12 @@ final class BrokerConnections implements AutoCloseable {
 
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
-    private final ExpansionLimit expansion;
 
     /** A partition's leader. A broker refuses a request once the epoch has ended, so all answers are about one log. */
     record Leader(Node node, Uuid topicId, TopicPartition partition, Optional<Integer> epoch) {}
+
+    /** About so many bytes of a partition. */
+    record Wanted(Leader leader, long from, long bytes) {}
 
     /** @param epoch the highest epoch in the log that is not above the one asked for, or -1 if the log is older */
     record EpochEnd(int epoch, long offset) {}
@@ -83,7 +81,6 @@ final class BrokerConnections implements AutoCloseable {
 
     BrokerConnections(AdminClientConfig config) {
         client = newClient(config, metrics, ReplyLimit.of(config.originals()).bytes());
-        expansion = ExpansionLimit.of(config.originals());
     }
 
     /** It drops a connection on which a reply announces more than the given size. */
@@ -102,12 +99,17 @@ final class BrokerConnections implements AutoCloseable {
                                 .imposedOn(ClientUtils.createChannelBuilder(config, Time.SYSTEM, log)),
                         log),
                 new ManualMetadataUpdater(),
-                "fedcat-check",
+                // A broker's quotas may go by it.
+                config.getString(AdminClientConfig.CLIENT_ID_CONFIG).isEmpty()
+                        ? "fedcat"
+                        : config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
                 1,
                 BACKOFF_MS,
                 BACKOFF_MS,
                 config.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
-                config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG),
+                config.originals().containsKey(AdminClientConfig.RECEIVE_BUFFER_CONFIG)
+                        ? config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG)
+                        : Selector.USE_DEFAULT_BUFFER_SIZE,
                 TIMEOUT_MS,
                 TIMEOUT_MS,
                 TIMEOUT_MS,
@@ -195,68 +197,35 @@ final class BrokerConnections implements AutoCloseable {
         return batches;
     }
 
-    /**
-     * The committed records of each range that one response covers. A range is left out if its partition gave an error, or has
-     * an aborted transaction or an offset that no stored batch accounts for, or if its last batch is not the marked one.
-     */
-    Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> recordsOf(Node node, Map<Leader, LaneRange> ranges) {
-        Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
-        ranges.forEach((leader, range) -> wanted.put(
-                leader.partition,
+    /** By lane, one reply's batches below the last stable offset, for partitions of one topic. A partition that gave an error is left out. */
+    Map<Integer, FetchResponseData.PartitionData> committed(Node node, List<Wanted> partitions, long mostBytes) {
+        Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+        partitions.forEach(one -> wanted.put(
+                one.leader.partition,
                 new FetchRequest.PartitionData(
-                        leader.topicId,
-                        range.from(),
+                        one.leader.topicId,
+                        one.from,
                         FetchRequest.INVALID_LOG_START_OFFSET,
-                        FETCH_BYTES,
-                        leader.epoch)));
+                        withinAReply(one.bytes),
+                        one.leader.epoch)));
         FetchResponse response = (FetchResponse) send(
                 node,
                 FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 1, wanted)
                         .isolationLevel(IsolationLevel.READ_COMMITTED)
-                        .setMaxBytes(MAX_RESPONSE_BYTES));
+                        .setMaxBytes(withinAReply(mostBytes)));
         response.error().maybeThrow();
-        expansion.cut(response);
         Map<Integer, FetchResponseData.PartitionData> found = new HashMap<>();
         // A broker that is too old to know topics by their ids answers without one.
         response.data().responses().stream()
-                .filter(topic -> ranges.keySet().stream().allMatch(leader -> leader.topicId.equals(topic.topicId())))
-                .forEach(topic ->
-                        topic.partitions().forEach(partition -> found.put(partition.partitionIndex(), partition)));
-        Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
-        ranges.forEach((leader, range) -> Optional.ofNullable(found.get(range.lane()))
+                .filter(topic -> partitions.get(0).leader.topicId.equals(topic.topicId()))
+                .flatMap(topic -> topic.partitions().stream())
                 .filter(partition -> partition.errorCode() == Errors.NONE.code())
-                .filter(partition -> partition.abortedTransactions() == null
-                        || partition.abortedTransactions().isEmpty())
-                .flatMap(partition -> recordsIn(partition, leader.partition, range))
-                .ifPresent(all -> records.put(range, all)));
-        return records;
+                .forEach(partition -> found.put(partition.partitionIndex(), partition));
+        return found;
     }
 
-    private static Optional<List<ConsumerRecord<byte[], byte[]>>> recordsIn(
-            FetchResponseData.PartitionData found, TopicPartition partition, LaneRange range) {
-        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        long covered = range.from();
-        boolean marked = false;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(found).batches()) {
-            if (covered >= range.to() || batch.baseOffset() > covered || !isWhole(batch)) {
-                break;
-            }
-            batch.ensureValid();
-            for (Record record : batch.isControlBatch() ? List.<Record>of() : batch) {
-                if (record.offset() >= range.from() && record.offset() < range.to()) {
-                    byte[] value = Utils.toNullableArray(record.value());
-                    ConsumerRecord<byte[], byte[]> kept = new ConsumerRecord<>(
-                            partition.topic(), partition.partition(), record.offset(), null, value);
-                    for (Header header : record.headers()) {
-                        kept.headers().add(header);
-                    }
-                    records.add(kept);
-                }
-            }
-            covered = batch.nextOffset();
-            marked = BatchMark.of(range.revision()).isConfirmedBy(describe(batch));
-        }
-        return covered >= range.to() && marked ? Optional.of(records) : Optional.empty();
+    private static int withinAReply(long bytes) {
+        return (int) Math.max(1, Math.min(bytes, MAX_RESPONSE_BYTES));
     }
 
     /** A broker answers with nothing while it throttles a client. */
@@ -272,7 +241,7 @@ final class BrokerConnections implements AutoCloseable {
                 .toList();
     }
 
-    private static Batch describe(RecordBatch batch) {
+    static Batch describe(RecordBatch batch) {
         return new Batch(
                 batch.baseOffset(),
                 batch.nextOffset(),
@@ -281,7 +250,7 @@ final class BrokerConnections implements AutoCloseable {
                 batch.deleteHorizonMs().isPresent());
     }
 
-    private static boolean isWhole(RecordBatch batch) {
+    static boolean isWhole(RecordBatch batch) {
         return batch.countOrNull() == null || batch.countOrNull() == batch.nextOffset() - batch.baseOffset();
     }
 

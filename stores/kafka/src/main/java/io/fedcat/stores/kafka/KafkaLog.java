@@ -1,5 +1,7 @@
 package io.fedcat.stores.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
@@ -8,6 +10,7 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
@@ -21,8 +24,8 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -57,7 +61,8 @@ final class KafkaLog implements LogStore {
     private final TopicChecks checks;
     private final Map<Uuid, TopicBoard> boardsByTopicId = new ConcurrentHashMap<>();
     private final WriterSchemas schemas;
-    private final BatchFetch batchFetch;
+    private final RangeFetch rangeFetch;
+    private final TailFetch tailFetch;
     private volatile @Nullable KnownPolicy knownPolicy;
 
     /** By lane, the young record that the last scan found. It spares a mover a fetch in every round. */
@@ -77,7 +82,8 @@ final class KafkaLog implements LogStore {
         this.clients = clients;
         this.topic = new Topic(clients, topicName);
         this.checks = new TopicChecks(topic, new LogErrors(tenancy));
-        this.batchFetch = new BatchFetch(topic, checks);
+        this.rangeFetch = new RangeFetch(topic, checks);
+        this.tailFetch = new TailFetch(topic, checks);
         this.schemas = new WriterSchemas(clients.settings());
     }
 
@@ -217,22 +223,48 @@ final class KafkaLog implements LogStore {
 
     @Override
     public BatchReader batches(LaneRange range, Projection columns) {
-        CheckedCursor cursor = new CheckedCursor(topic, checks, range, options.ignoresGaps());
+        RangeRecords records = new RangeRecords(
+                range, rangeFetch, rest -> new CheckedCursor(topic, checks, rest, options.ignoresGaps()));
         return BatchReader.of(
-                columns.types(), range.length(), new RecordReader(cursor::next, cursor::close, columns, schemas));
+                columns.types(), range.length(), new RecordReader(records::next, records::close, columns, schemas));
     }
 
     @Override
     public Function<LaneRange, BatchReader> prefetch(List<LaneRange> ranges, Projection columns) {
-        Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> fetched = batchFetch.fetch(ranges);
+        return readerOf(rangeFetch.fetch(ranges), columns, range -> batches(range, columns));
+    }
+
+    @Override
+    public LogTail tail(LaneBounds published, List<Integer> lanes, long mostBytes) {
+        TailFetch.Tail tail = tailFetch.fetch(published, lanes, mostBytes).orElse(null);
+        if (tail == null) {
+            return LogTail.of(this, published, lanes);
+        }
+        List<LaneRange> others = tail.unsettled().isEmpty()
+                ? List.of()
+                : LogTail.of(this, published, tail.unsettled()).grown();
+        return new LogTail(
+                tail.identity(),
+                Stream.concat(tail.grown().keySet().stream(), others.stream())
+                        .sorted(Comparator.comparingInt(LaneRange::lane))
+                        .toList(),
+                columns -> readerOf(tail.grown(), columns, prefetch(others, columns)));
+    }
+
+    /** Reads any part of a fetched range from the heap. */
+    private Function<LaneRange, BatchReader> readerOf(
+            Map<LaneRange, FetchedLane> fetched, Projection columns, Function<LaneRange, BatchReader> otherwise) {
+        Map<Integer, LaneRange> byLane =
+                fetched.keySet().stream().collect(Collectors.toMap(LaneRange::lane, range -> range));
         return range -> {
-            List<ConsumerRecord<byte[], byte[]>> records = fetched.get(range);
-            return records == null
-                    ? batches(range, columns)
+            LaneRange whole = byLane.get(range.lane());
+            FetchedLane lane = whole == null || whole.revision() != range.revision() ? null : fetched.get(whole);
+            return lane == null || !lane.covers(range)
+                    ? otherwise.apply(range)
                     : BatchReader.of(
                             columns.types(),
-                            records.size(),
-                            new RecordReader(new ArrayDeque<>(records)::poll, () -> {}, columns, schemas));
+                            range.length(),
+                            new RecordReader(lane.records(range)::next, () -> {}, columns, schemas));
         };
     }
 
@@ -242,8 +274,8 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
-    public long positionAt(LaneRange range, Instant wanted) {
-        return positionsAt(List.of(range), wanted)[0];
+    public long positionAt(LaneRange range, Instant time) {
+        return positionsAt(List.of(range), time)[0];
     }
 
     @Override
@@ -252,14 +284,14 @@ final class KafkaLog implements LogStore {
                 .map(stay -> Instant.now().minus(stay))
                 .filter(wanted::isBefore)
                 .orElse(wanted);
-        List<ListOffsetsResultInfo> first =
-                topic.firstFrom(ranges.stream().mapToInt(LaneRange::lane), time.toEpochMilli());
-        return IntStream.range(0, ranges.size())
-                .mapToLong(i -> positionAt(ranges.get(i), time, first.get(i)))
+        Map<Integer, ListOffsetsResultInfo> first =
+                topic.firstFrom(ranges.stream().map(LaneRange::lane).toList(), time.toEpochMilli());
+        return ranges.stream()
+                .mapToLong(range -> positionAt(range, time, requireNonNull(first.get(range.lane()))))
                 .toArray();
     }
 
-    /** @param first what the broker has found for that time */
+    /** @param first the partition's first record from that time on */
     private long positionAt(LaneRange range, Instant time, ListOffsetsResultInfo first) {
         if (first.offset() < 0 || first.offset() >= range.to()) {
             return range.to();

@@ -9,10 +9,7 @@ import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.avro.Schema;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class RecordDecoder {
     static final String SCHEMA_HEADER = "__value_schema_id";
 
-    /** The clients of Apicurio's and Cloudera's registries name a schema in these. */
-    private static final Set<String> FOREIGN_SCHEMA_HEADERS = Set.of(
-            "apicurio.value.globalId",
-            "apicurio.value.contentId",
-            "apicurio.value.artifactId",
-            "value.schema.version.id");
+    /** The clients of Apicurio's, Cloudera's and Azure's registries name a schema in a header of these, whose value begins so. */
+    private static final Map<String, String> FOREIGN_SCHEMA_HEADERS = Map.of(
+            "apicurio.value.globalId", "",
+            "apicurio.value.contentId", "",
+            "apicurio.value.artifactId", "",
+            "value.schema.version.id", "",
+            "content-type", "avro/binary+");
+
+    private record Named(SchemaName name, WriterSchema schema) {}
 
     private final Projection columns;
     private final WriterSchemas schemas;
@@ -38,6 +38,8 @@ final class RecordDecoder {
     /** Kept for one range only, since a producer may add a schema with a known fingerprint before it writes the next. */
     private Map<Long, Schema> byFingerprint = Map.of();
 
+    private @Nullable Named last;
+
     RecordDecoder(Projection columns, WriterSchemas schemas) {
         this.columns = columns;
         this.schemas = schemas;
@@ -45,70 +47,70 @@ final class RecordDecoder {
         this.avro = new AvroRecords(columns);
     }
 
-    void decode(ConsumerRecord<byte[], byte[]> record, Batch.Builder batch) {
-        int lane = record.partition();
+    /** A tombstone adds no row. */
+    void decode(KafkaRecord record, Batch.Builder batch) {
+        int lane = record.lane();
         long position = record.offset();
-        byte[] value = record.value();
+        byte[] value = record.valueArray();
         if (value == null) {
-            throw columns.misfit(lane, position, "expected a value; found a tombstone");
-        }
-        SchemaName inHeader = nameInHeader(record);
-        SchemaName name = inHeader == null ? nameInValue(record) : inHeader;
-        if (name == null) {
-            json.decode(lane, position, value, 0, value.length, batch);
             return;
         }
-        WriterSchema schema = find(name, lane, position)
-                .orElseThrow(() -> columns.misfit(
-                        lane,
-                        position,
-                        "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
-                                + " or the directory"));
-        int start = inHeader == null ? name.length() : 0;
-        if (schema instanceof WriterSchema.Avro written) {
-            avro.decode(lane, position, written.schema(), value, start, batch);
+        SchemaName inHeader = record.hasHeaders() ? nameInHeader(record) : null;
+        SchemaName name = inHeader == null ? nameInValue(record, value) : inHeader;
+        int skipped = inHeader == null && name != null ? name.length() : 0;
+        int start = record.valueStart() + skipped;
+        int length = record.valueLength() - skipped;
+        if (name != null && schemaOf(name, lane, position) instanceof WriterSchema.Avro written) {
+            avro.decode(lane, position, written.schema(), value, start, length, batch);
         } else {
-            json.decode(lane, position, value, start, value.length - start, batch);
+            json.decode(lane, position, value, start, length, batch);
         }
     }
 
-    private @Nullable SchemaName nameInHeader(ConsumerRecord<byte[], byte[]> record) {
-        Header header = record.headers().lastHeader(SCHEMA_HEADER);
-        if (header == null || header.value() == null) {
+    private WriterSchema schemaOf(SchemaName name, int lane, long position) {
+        if (last == null || !last.name().equals(name)) {
+            last = new Named(
+                    name,
+                    find(name, lane, position)
+                            .orElseThrow(() -> columns.misfit(
+                                    lane,
+                                    position,
+                                    "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
+                                            + " or the directory")));
+        }
+        return last.schema();
+    }
+
+    private @Nullable SchemaName nameInHeader(KafkaRecord record) {
+        byte[] header = record.header(SCHEMA_HEADER);
+        if (header == null) {
             return null;
         }
-        if (SchemaName.atStartOf(header.value()) instanceof SchemaName.Registered name) {
+        if (SchemaName.atStartOf(header, 0, header.length) instanceof SchemaName.Registered name) {
             return name;
         }
         throw columns.misfit(
-                record.partition(),
+                record.lane(),
                 record.offset(),
                 "expected a schema's id or GUID in the header %s; found other bytes".formatted(SCHEMA_HEADER));
     }
 
     /** Bare Avro that begins with nulls or zeros looks like a name, so a header that says it is bare must be heeded. */
-    private @Nullable SchemaName nameInValue(ConsumerRecord<byte[], byte[]> record) {
-        SchemaName name = SchemaName.atStartOf(record.value());
-        if (name != null) {
-            for (Header header : record.headers()) {
-                if (namesForeignSchema(header)) {
+    private @Nullable SchemaName nameInValue(KafkaRecord record, byte[] value) {
+        SchemaName name = SchemaName.atStartOf(value, record.valueStart(), record.valueLength());
+        if (name != null && record.hasHeaders()) {
+            FOREIGN_SCHEMA_HEADERS.forEach((header, beginning) -> {
+                byte[] found = record.header(header);
+                if (found != null && new String(found, ISO_8859_1).startsWith(beginning)) {
                     throw columns.misfit(
-                            record.partition(),
+                            record.lane(),
                             record.offset(),
                             "expected a schema that is named as Confluent's clients name it; found one in the header "
-                                    + header.key());
+                                    + header);
                 }
-            }
+            });
         }
         return name;
-    }
-
-    /** Azure's clients name it in the content type. */
-    private static boolean namesForeignSchema(Header header) {
-        return header.value() != null
-                && (FOREIGN_SCHEMA_HEADERS.contains(header.key())
-                        || (header.key().equals("content-type")
-                                && new String(header.value(), ISO_8859_1).startsWith("avro/binary+")));
     }
 
     private Optional<WriterSchema> find(SchemaName name, int lane, long position) {

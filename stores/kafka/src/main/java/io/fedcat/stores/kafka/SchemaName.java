@@ -54,17 +54,17 @@ sealed interface SchemaName {
     }
 
     /** The name with which these bytes begin, if any. No JSON begins with one. */
-    static @Nullable SchemaName atStartOf(byte[] bytes) {
-        if (bytes.length >= Id.LENGTH && bytes[0] == 0) {
-            return new Id(ByteBuffer.wrap(bytes).getInt(1));
+    static @Nullable SchemaName atStartOf(byte[] bytes, int start, int length) {
+        if (length >= Id.LENGTH && bytes[start] == 0) {
+            return new Id(ByteBuffer.wrap(bytes).getInt(start + 1));
         }
-        if (bytes.length >= Guid.LENGTH && bytes[0] == 1) {
+        if (length >= Guid.LENGTH && bytes[start] == 1) {
             ByteBuffer guid = ByteBuffer.wrap(bytes);
-            return new Guid(new UUID(guid.getLong(1), guid.getLong(1 + Long.BYTES)));
+            return new Guid(new UUID(guid.getLong(start + 1), guid.getLong(start + 1 + Long.BYTES)));
         }
-        if (bytes.length >= Fingerprint.LENGTH && bytes[0] == (byte) 0xC3 && bytes[1] == 1) {
+        if (length >= Fingerprint.LENGTH && bytes[start] == (byte) 0xC3 && bytes[start + 1] == 1) {
             return new Fingerprint(
-                    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(2));
+                    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(start + 2));
         }
         return null;
     }

@@ -127,14 +127,25 @@ record Topic(Clients clients, String name, Duration propagation) {
         clients.ask("trim " + name, admin -> admin.deleteRecords(deletions).all());
     }
 
-    /** The first record of each partition whose timestamp is at or after a time. Its offset is negative if there is none. */
-    List<ListOffsetsResultInfo> firstFrom(IntStream lanes, long timeMs) {
-        return list(lanes, OffsetSpec.forTimestamp(Math.max(0, timeMs)), IsolationLevel.READ_COMMITTED);
+    /** By lane, the first record whose timestamp is at or after a time. Its offset is negative if there is none. */
+    Map<Integer, ListOffsetsResultInfo> firstFrom(List<Integer> lanes, long timeMs) {
+        return byLane(lanes, OffsetSpec.forTimestamp(Math.max(0, timeMs)));
     }
 
     /** The end of each of these partitions, with the epoch of the leader that gave it. */
     List<ListOffsetsResultInfo> latest(int fromLane, int toLane) {
         return list(fromLane, toLane, OffsetSpec.latest());
+    }
+
+    Map<Integer, ListOffsetsResultInfo> latest(List<Integer> lanes) {
+        return byLane(lanes, OffsetSpec.latest());
+    }
+
+    private Map<Integer, ListOffsetsResultInfo> byLane(List<Integer> lanes, OffsetSpec which) {
+        List<Integer> distinct = lanes.stream().distinct().toList();
+        List<ListOffsetsResultInfo> found =
+                list(distinct.stream().mapToInt(lane -> lane), which, IsolationLevel.READ_COMMITTED);
+        return IntStream.range(0, distinct.size()).boxed().collect(toMap(distinct::get, found::get));
     }
 
     private long[] offsets(int fromLane, int toLane, OffsetSpec which) {

@@ -277,7 +277,7 @@ final class TopicChecks {
         return last;
     }
 
-    private void requireSameEpochs(TopicDescription description, LaneRange range, ListOffsetsResultInfo now) {
+    void requireSameEpochs(TopicDescription description, LaneRange range, ListOffsetsResultInfo now) {
         if (now.offset() < range.to()) {
             throw errors.truncated(range.lane(), range.to(), "that it ends at " + now.offset());
         }
@@ -317,7 +317,7 @@ final class TopicChecks {
         return topic.clients().withConnections(brokers -> brokers.endOf(leader, epoch));
     }
 
-    private Leader leader(TopicDescription description, int lane, Optional<Integer> epoch) {
+    Leader leader(TopicDescription description, int lane, Optional<Integer> epoch) {
         Node node = description.partitions().get(lane).leader();
         if (node == null || node.isEmpty()) {
             throw new LeaderNotAvailableException(topic.partition(lane) + " has no leader");

@@ -162,7 +162,7 @@ class AvroRecordsTest {
 
     static Row decode(RecordDecoder decoder, Projection columns, ConsumerRecord<byte[], byte[]> record) {
         Batch.Builder batch = Batch.Builder.of(columns.types(), 1, 0);
-        decoder.decode(record, batch);
+        decoder.decode(new KafkaRecord.Consumed(record), batch);
         return batch.build().row(0);
     }
 

@@ -18,6 +18,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.ChildProcess;
@@ -41,6 +42,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -468,11 +471,92 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
-    void aTombstoneDoesNotFit() {
+    void aTombstoneIsNoRow() {
+        log.append(0, ids(0, 1));
         try (Producer<byte[], byte[]> producer = producer(Map.of())) {
             producer.send(new ProducerRecord<>(topic, 0, "key".getBytes(UTF_8), null));
         }
-        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> read(0, 1));
+        log.append(0, ids(2, 3));
+
+        assertThat(read(0, 3)).extracting(Row::position).containsExactly(0L, 2L);
+        assertThat(read(1, 2)).isEmpty();
+        assertThat(prefetched(new LaneRange(0, 0, 3, 1)))
+                .extracting(Row::position)
+                .containsExactly(0L, 2L);
+    }
+
+    @Test
+    void aFetchedRecordKeepsItsHeaders() {
+        try (Producer<byte[], byte[]> producer = producer(Map.of())) {
+            ProducerRecord<byte[], byte[]> record =
+                    new ProducerRecord<>(topic, 0, null, ids(0, 1).get(0));
+            record.headers().add("other", null).add("__value_schema_id", new byte[] {9});
+            producer.send(record);
+        }
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> prefetched(new LaneRange(0, 0, 1, 1)))
+                .withMessageContaining("__value_schema_id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void tailsGiveEachCommittedRecordOnceAndTheMarksOfACheck(String codec) {
+        List<Long> expected = new ArrayList<>();
+        try (Producer<byte[], byte[]> producer =
+                producer(Map.of("transactional.id", topic, "compression.type", codec))) {
+            producer.initTransactions();
+            for (int from = 0; from < 1200; from += 100) {
+                begin(producer, from, from + 100);
+                if (from % 300 == 100) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                    LongStream.range(from, from + 100).forEach(expected::add);
+                }
+            }
+        }
+        await().atMost(PATIENCE).until(() -> log.ends(2).get(0) == 1212);
+
+        LaneBounds published = new LaneBounds(LaneVector.zeros(2), LaneVector.zeros(2), LaneVector.zeros(2));
+        List<Object> found = new ArrayList<>();
+        int rounds = 0;
+        for (; published.end().get(0) < 1212; rounds++) {
+            LogTail tail = log.tail(published, List.of(0, 1), 12_000);
+            LaneRange grown = tail.grown().get(0);
+            assertThat(tail.grown()).hasSize(1);
+            tail.reader(events.all()).apply(grown).rows().toList().forEach(row -> found.add(row.get(0)));
+            published =
+                    new LaneBounds(published.start(), LaneVector.of(grown.to(), 0), LaneVector.of(grown.revision(), 0));
+            log.check(published);
+        }
+
+        assertThat(found).isEqualTo(expected);
+        assertThat(rounds).isGreaterThan(1);
+        assertThat(log.check(published).revision()).isEqualTo(published.revision());
+        assertThat(log.tail(published, List.of(0, 1), 12_000).grown()).isEmpty();
+    }
+
+    @Test
+    void aTailRefusesOtherRecordsAtThePublishedEndAndPassesABatchThatIsTooLarge() {
+        log.append(0, ids(0, 3));
+        LogEnds ends = log.check(new LaneBounds(LaneVector.zeros(2), LaneVector.zeros(2), LaneVector.EMPTY));
+        log.append(0, ids(3, 500));
+        long otherChecksum = ends.revision().get(0) ^ (1 << 25);
+
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> log.tail(
+                        new LaneBounds(LaneVector.zeros(2), ends.end(), LaneVector.of(otherChecksum, 0)),
+                        List.of(0),
+                        1 << 20))
+                .withMessageContaining("truncated");
+        assertThatExceptionOfType(MissingDataException.class)
+                .as("a range that stops before the marked end")
+                .isThrownBy(() -> prefetched(new LaneRange(0, 0, 1, otherChecksum)));
+        assertThat(log.tail(new LaneBounds(LaneVector.zeros(2), ends.end(), ends.revision()), List.of(0), 200)
+                        .grown())
+                .extracting(LaneRange::to)
+                .containsExactly(500L);
     }
 
     @Test

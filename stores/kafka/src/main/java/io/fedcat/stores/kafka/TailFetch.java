@@ -1,0 +1,153 @@
+package io.fedcat.stores.kafka;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.kafka.BrokerConnections.Leader;
+import io.fedcat.stores.kafka.BrokerConnections.Wanted;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a publisher the new records of some partitions, with their marks. It asks for their ends, and then fetches those that have grown
+ * from their last published offset on. So one reply shows both that the marked batch is still there and what follows it. Whatever is
+ * unusual is left to {@link TopicChecks#check}, which also explains it.
+ */
+final class TailFetch {
+    /** How late a topic that has become compacted, or has lost published records to its own retention, may be noticed here. Readers notice at once. */
+    private static final Duration KEPT_FOR = Duration.ofSeconds(2);
+
+    private final Topic topic;
+    private final TopicChecks checks;
+    private volatile @Nullable Known known;
+
+    /** @param unsettled the lanes about which it says nothing */
+    record Tail(String identity, Map<LaneRange, FetchedLane> grown, List<Integer> unsettled) {}
+
+    private record Known(TopicDescription description, LaneVector starts, long readAtNanos) {}
+
+    private record Lane(LaneRange shown, Leader leader) {
+        boolean isAnchored() {
+            return shown.to() > 0 && BatchMark.of(shown.revision()).hasChecksum();
+        }
+    }
+
+    TailFetch(Topic topic, TopicChecks checks) {
+        this.topic = topic;
+        this.checks = checks;
+    }
+
+    /** It is empty if no lane could be settled. */
+    Optional<Tail> fetch(LaneBounds published, List<Integer> lanes, long mostBytes) {
+        try {
+            Known now = recent();
+            Tail tail = new Tail(topic.identityOf(now.description()), new HashMap<>(), new ArrayList<>());
+            Map<Node, List<Lane>> grown = grownOf(now, published, lanes, tail.unsettled());
+            long bytes = Math.min(
+                    mostBytes, ExpansionLimit.of(topic.clients().settings()).bytes());
+            grown.forEach((node, some) -> fetch(node, some, bytes / grown.size(), tail));
+            if (!tail.unsettled().isEmpty()) {
+                known = null;
+            }
+            return Optional.of(tail);
+        } catch (StoreException | KafkaException | LinkageError e) {
+            known = null;
+            if (e instanceof StoreException failure && !(e instanceof MissingDataException)) {
+                // A broker that is down has been waited for once already.
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Known recent() {
+        Known last = known;
+        if (last == null || System.nanoTime() - last.readAtNanos() > KEPT_FOR.toNanos()) {
+            TopicDescription description = checks.requireSameTopic();
+            TopicPolicy.of(topic);
+            last = new Known(description, topic.starts(description.partitions().size()), System.nanoTime());
+            known = last;
+        }
+        return last;
+    }
+
+    private Map<Node, List<Lane>> grownOf(
+            Known now, LaneBounds published, List<Integer> lanes, List<Integer> unsettled) {
+        Map<Integer, ListOffsetsResultInfo> latest = topic.latest(
+                lanes.stream().filter(lane -> lane < now.starts().size()).toList());
+        Map<Node, List<Lane>> grown = new HashMap<>();
+        for (int lane : lanes) {
+            LaneRange shown = new LaneRange(
+                    lane, published.start().get(lane), published.end().get(lane), published.revisionOf(lane));
+            ListOffsetsResultInfo end = latest.get(lane);
+            if (end == null && shown.to() == 0 && shown.revision() == 0) {
+                continue;
+            }
+            if (end == null || now.starts().get(lane) > shown.from() || (shown.revision() == 0 && shown.to() > 0)) {
+                unsettled.add(lane);
+                continue;
+            }
+            checks.requireSameEpochs(now.description(), shown, end);
+            if (end.offset() > shown.to()) {
+                Leader leader = checks.leader(now.description(), lane, end.leaderEpoch());
+                grown.computeIfAbsent(leader.node(), node -> new ArrayList<>()).add(new Lane(shown, leader));
+            }
+        }
+        return grown;
+    }
+
+    private void fetch(Node node, List<Lane> lanes, long mostBytes, Tail tail) {
+        // A broker fills its reply in this order, so no lane must always come last.
+        Collections.shuffle(lanes);
+        List<Wanted> wanted = lanes.stream()
+                .map(lane -> new Wanted(
+                        lane.leader(),
+                        lane.shown().to() - (lane.isAnchored() ? 1 : 0),
+                        mostBytes / Math.min(4, lanes.size())))
+                .toList();
+        Map<Integer, PartitionData> replies =
+                topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
+        FetchedLane.Room room = new FetchedLane.Room(mostBytes);
+        List<Integer> stuck = new ArrayList<>();
+        for (Lane lane : lanes) {
+            LaneRange shown = lane.shown();
+            PartitionData reply = replies.get(shown.lane());
+            FetchedLane fetched = new FetchedLane(shown.to());
+            if (reply == null || reply.logStartOffset() > shown.from() || contradicts(reply, lane)) {
+                tail.unsettled().add(shown.lane());
+            } else if (fetched.add(reply, Long.MAX_VALUE, room)) {
+                tail.grown().put(new LaneRange(shown.lane(), shown.to(), fetched.end(), fetched.revision()), fetched);
+            } else {
+                stuck.add(shown.lane());
+            }
+        }
+        // Unless others took the room, their next batch is too large, or unusual.
+        if (room.left() > mostBytes / 2) {
+            tail.unsettled().addAll(stuck);
+        }
+    }
+
+    private static boolean contradicts(PartitionData reply, Lane lane) {
+        Iterator<? extends RecordBatch> batches =
+                FetchResponse.recordsOrFail(reply).batches().iterator();
+        return lane.isAnchored()
+                && batches.hasNext()
+                && !BatchMark.of(lane.shown().revision()).isConfirmedBy(BrokerConnections.describe(batches.next()));
+    }
+}
