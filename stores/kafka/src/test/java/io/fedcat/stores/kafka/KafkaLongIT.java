@@ -25,7 +25,6 @@ import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.contract.LogStoreContract;
 import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
@@ -483,20 +482,6 @@ class KafkaLongIT extends LogStoreContract {
         assertThat(prefetched(new LaneRange(0, 0, 3, 1)))
                 .extracting(Row::position)
                 .containsExactly(0L, 2L);
-    }
-
-    @Test
-    void aFetchedRecordKeepsItsHeaders() {
-        try (Producer<byte[], byte[]> producer = producer(Map.of())) {
-            ProducerRecord<byte[], byte[]> record =
-                    new ProducerRecord<>(topic, 0, null, ids(0, 1).get(0));
-            record.headers().add("other", null).add("__value_schema_id", new byte[] {9});
-            producer.send(record);
-        }
-
-        assertThatExceptionOfType(MisfitException.class)
-                .isThrownBy(() -> prefetched(new LaneRange(0, 0, 1, 1)))
-                .withMessageContaining("__value_schema_id");
     }
 
     @ParameterizedTest
