@@ -27,7 +27,7 @@ import java.util.function.ObjLongConsumer;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
-    private static final int SET_UP_AT_ONCE = 256;
+    private static final int SET_UP_AT_ONCE = 2048;
     private static final Duration SETTLING = Duration.ofSeconds(60);
 
     private final Workshop workshop;
