@@ -1,20 +1,26 @@
 package io.fedcat.server.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Numbered records in append-only files. One thread writes; any may read. Every change is durable when it returns, and a
- * crash in the middle of one leaves a run of records without a gap.
+ * Numbered records in append-only files. One thread writes; any may read. Every change but {@link #dropBefore} is durable
+ * when it returns, and a crash in the middle of one leaves a run of records without a gap.
  */
 public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
@@ -23,6 +29,13 @@ public final class SegmentLog implements AutoCloseable {
     private final int segmentBytes;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final LogEnd end;
+
+    /** Deleting a segment takes some 30 ms, for which no append should wait. */
+    private final ExecutorService deleter =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-log-deleter", true));
+
+    /** Each deletion follows the one before, and none follows a failure, since it would leave a gap. */
+    private CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
 
     /**
      * Keeps every whole record. What follows the last is dropped as a write that a crash has torn, unless the {@link LogEnd}
@@ -75,6 +88,9 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     public void append(List<byte[]> records) throws IOException {
+        if (deletions.isCompletedExceptionally()) {
+            awaitDeletions();
+        }
         if (last().bytes() >= segmentBytes) {
             startSegment(nextIndex());
         }
@@ -98,18 +114,31 @@ public final class SegmentLog implements AutoCloseable {
         last().truncate(Math.max(last().firstIndex(), Math.min(index, nextIndex())));
     }
 
-    /** Frees the segments that hold nothing from {@code index} on. If the log ends before it, it goes on from there. */
+    /**
+     * Frees the segments that hold nothing from {@code index} on. Their files go in the background, so a crash may bring the
+     * newest of them back. If the log ends before that index, it goes on from there.
+     */
     public void dropBefore(long index) throws IOException {
         if (index > nextIndex()) {
             restartAt(index);
         }
         while (segments.size() > 1 && segments.firstEntry().getValue().nextIndex() <= index) {
-            delete(segments.firstEntry().getValue());
+            Segment oldest = segments.pollFirstEntry().getValue();
+            deletions = deletions.thenRunAsync(
+                    () -> {
+                        try {
+                            deleteFile(oldest);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    },
+                    deleter);
         }
     }
 
     /** Removes every record, and goes on from {@code index}. A rename does the last step, so there is never a gap. */
     public void restartAt(long index) throws IOException {
+        awaitDeletions();
         dropFrom(0);
         Segment empty = last();
         if (empty.firstIndex() != index) {
@@ -122,8 +151,18 @@ public final class SegmentLog implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        awaitDeletions();
+        deleter.shutdown();
         closeSegments();
         end.close();
+    }
+
+    private void awaitDeletions() throws IOException {
+        try {
+            deletions.join();
+        } catch (CompletionException e) {
+            throw new IOException("An old segment of the log in " + directory + " cannot be deleted.", e.getCause());
+        }
     }
 
     private void requireNothingLost() throws IOException {
@@ -160,9 +199,13 @@ public final class SegmentLog implements AutoCloseable {
         DataDirectory.sync(directory);
     }
 
-    /** Synced one by one, or a power loss could undo an earlier deletion and keep a later one. */
     private void delete(Segment segment) throws IOException {
         segments.remove(segment.firstIndex());
+        deleteFile(segment);
+    }
+
+    /** Synced one by one, or a power loss could undo an earlier deletion and keep a later one. */
+    private void deleteFile(Segment segment) throws IOException {
         segment.delete();
         DataDirectory.sync(directory);
     }

@@ -73,8 +73,8 @@ class SegmentLogTest {
             }
         }
         log.dropBefore(next);
-        assertThat(Segment.list(directory)).hasSize(1);
         log.close();
+        assertThat(Segment.list(directory)).hasSize(1);
     }
 
     @Test
