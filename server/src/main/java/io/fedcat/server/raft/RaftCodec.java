@@ -1,5 +1,6 @@
 package io.fedcat.server.raft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -14,18 +15,24 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.storage.Generations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The library's messages as bytes: the type, the generations that the sender knows, then the protobuf form. The messages
  * for changing voters are left out.
+ *
+ * <p>A message with entries ends in a CRC-32C of all before it, as a protobuf field that the oldest level's release passes over.
  *
  * <p>The generations travel with the log, so that a new voter knows of every witness that was replaced before it joined.
  */
@@ -45,6 +52,14 @@ final class RaftCodec {
     private static final List<Class<?>> CLASSES =
             TYPES.stream().<Class<?>>map(Message::getClass).toList();
 
+    /** Far beyond the library's own fields. */
+    private static final int CHECKSUM_FIELD = 2047;
+
+    /** How a fixed32 field of that number begins. */
+    private static final short CHECKSUM_TAG = (short) 0xfd7f;
+
+    private static final int CHECKSUM_BYTES = Short.BYTES + Integer.BYTES;
+
     record Envelope(Message message, Generations generations) {}
 
     private RaftCodec() {}
@@ -53,11 +68,19 @@ final class RaftCodec {
         byte[] header = generations
                 .write(new ByteWriter().number(CLASSES.indexOf(message.getClass())))
                 .toArray();
-        byte[] bytes = Arrays.copyOf(header, header.length + message.getSerializedSize());
+        int length = header.length + message.getSerializedSize();
+        boolean hasEntries = message instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
+        byte[] bytes = Arrays.copyOf(header, length + (hasEntries ? CHECKSUM_BYTES : 0));
         try {
-            message.writeTo(CodedOutputStream.newInstance(bytes, header.length, bytes.length - header.length));
+            message.writeTo(CodedOutputStream.newInstance(bytes, header.length, length - header.length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        if (hasEntries) {
+            ByteBuffer.wrap(bytes, length, CHECKSUM_BYTES)
+                    .putShort(CHECKSUM_TAG)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .putInt(checksum(bytes, length));
         }
         return bytes;
     }
@@ -67,11 +90,33 @@ final class RaftCodec {
         Message type = in.oneOf(TYPES);
         Generations generations = Generations.read(in);
         try {
+            Message message = type.getParserForType().parseFrom(bytes, bytes.length - in.remaining(), in.remaining());
             return new Envelope(
-                    type.getParserForType().parseFrom(bytes, bytes.length - in.remaining(), in.remaining()),
-                    generations);
+                    message instanceof AppendEntriesRequest append ? checked(append, bytes) : message, generations);
         } catch (InvalidProtocolBufferException e) {
             throw ErrorCode.MALFORMED.exception("expected a Raft message; %s", e.getMessage());
         }
+    }
+
+    /** The oldest level's release sends no checksum of ours, but the library's with each entry. */
+    private static AppendEntriesRequest checked(AppendEntriesRequest append, byte[] bytes) {
+        List<Integer> sent = append.getUnknownFields().getField(CHECKSUM_FIELD).getFixed32List();
+        boolean intact = sent.isEmpty()
+                ? append.getEntriesList().stream().allMatch(EntryMeta::hasChecksum)
+                : sent.equals(List.of(checksum(bytes, bytes.length - CHECKSUM_BYTES)));
+        if (!intact) {
+            throw ErrorCode.MALFORMED.exception("expected entries that match their checksum; found damaged ones");
+        }
+        return append.getUnknownFields().asMap().isEmpty()
+                ? append
+                : append.toBuilder()
+                        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                        .build();
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
     }
 }

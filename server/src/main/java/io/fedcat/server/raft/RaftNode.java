@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
@@ -88,7 +89,11 @@ public final class RaftNode {
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
         ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), history::offload);
+        RaftOptions tuning = new RaftOptions();
         machine.onNewLevel(level -> {
+            // From this level on every voter sends RaftCodec's checksum. The library's own took a tenth of a commit's
+            // time.
+            tuning.setEnableLogEntryChecksum(!level.has(FormatLevel.LEVEL_12));
             try {
                 directory.raiseTo(level);
             } catch (IOException e) {
@@ -101,6 +106,7 @@ public final class RaftNode {
         NewcomerHold newcomer = new NewcomerHold();
         ElectionTimeouts timeouts = new ElectionTimeouts(config.electionTimeoutMs(), disk.health());
         NodeOptions options = new RaftClient.Options(outbox, timeouts, newcomer);
+        options.setRaftOptions(tuning);
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
         options.setFsm(new StateMachineDriver(
                 machine, skipList, history, files, snapshots, node, disk, outbox, config.snapshotEvery()));
