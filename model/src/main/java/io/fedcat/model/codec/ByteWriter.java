@@ -98,13 +98,17 @@ public final class ByteWriter {
     }
 
     public ByteWriter raw(byte[] value) {
-        return raw(value, value.length);
+        return raw(value, 0, value.length);
     }
 
     /** The first so many bytes. */
     public ByteWriter raw(byte[] value, int length) {
+        return raw(value, 0, length);
+    }
+
+    public ByteWriter raw(byte[] value, int from, int length) {
         reserve(length);
-        System.arraycopy(value, 0, bytes, size, length);
+        System.arraycopy(value, from, bytes, size, length);
         size += length;
         return this;
     }

@@ -37,6 +37,7 @@ final class EncodedTables {
      */
     private final long[] seenOnce = new long[7];
 
+    private final WholeTables wholes;
     private final ByteWriter scratch = new ByteWriter();
     private final TableJson.Index sharedJson;
     private final long maxBytes;
@@ -45,7 +46,10 @@ final class EncodedTables {
     /** @param loops how many event loops have a cache. Together their caches take at most an eighth of the heap. */
     EncodedTables(int loops, TableJson.Index sharedJson) {
         this.sharedJson = sharedJson;
-        maxBytes = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8 / loops);
+        long share = Runtime.getRuntime().maxMemory() / 8 / loops;
+        long forWholes = Math.min(MAX_BYTES, share / 4);
+        wholes = new WholeTables(forWholes);
+        maxBytes = Math.min(MAX_BYTES, share - forWholes);
     }
 
     /** Writes the shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
@@ -54,10 +58,21 @@ final class EncodedTables {
             out.raw(table == null ? ABSENT : UNCHANGED);
             return;
         }
-        EncodedTable kept = kept(table, MIN_TABLE_BYTES);
+        if (held == 0 && !byId.containsKey(table.id()) && wholes.copyTo(out, table)) {
+            memory.growTo(out.size());
+            return;
+        }
+        long tableBytes = Lineage.bytesOf(table);
+        // Only a client that comes back gains by a lineage, and among many tables most do not.
+        boolean passing = held == 0 && tableBytes <= WholeTables.MAX_TABLE_BYTES && byId.size() >= FEW;
+        EncodedTable kept = kept(table, !passing && tableBytes >= MIN_TABLE_BYTES);
         if (kept == null) {
-            memory.growTo(out.size() + Lineage.bytesOf(table));
+            int start = out.size();
+            memory.growTo(start + tableBytes);
             Lineage.of(table).forHolderOf(held).write(out);
+            if (held == 0) {
+                wholes.keep(table, out, start);
+            }
         } else {
             byte[] part = partOf(kept, held);
             memory.growTo((long) out.size() + part.length);
@@ -84,14 +99,14 @@ final class EncodedTables {
 
     /** The table's encodings: those that are kept, or else new ones for this request alone. */
     private EncodedTable keptOrNew(Table table, long minBytes) {
-        EncodedTable kept = kept(table, minBytes);
+        EncodedTable kept = kept(table, Lineage.bytesOf(table) >= minBytes);
         return kept == null ? new EncodedTable(Lineage.of(table), unkept -> {}) : kept;
     }
 
-    private @Nullable EncodedTable kept(Table table, long minBytes) {
+    private @Nullable EncodedTable kept(Table table, boolean mayAdd) {
         EncodedTable known = byId.get(table.id());
         if (known == null) {
-            boolean worthIt = Lineage.bytesOf(table) >= minBytes && (byId.size() < FEW || seenAgain(table.id()));
+            boolean worthIt = mayAdd && (byId.size() < FEW || seenAgain(table.id()));
             return worthIt ? keep(Lineage.of(table)) : null;
         }
         if (known.lineage().table().changedAt() == table.changedAt()) {
