@@ -19,6 +19,12 @@ public final class ThreadAffinity {
 
     private static final String PEER_LOOP = "fedcat-peers";
     private static final String EVENT_LOOP = "vert.x-eventloo";
+    /** A follower's cuts wait for these two, which take entries in and apply them. */
+    private static final List<String> APPLYING = List.of("fedcat-raft-inb", "JRaft-FSMCaller");
+
+    /** Some threads start only when they are first needed. */
+    private static final int SAMPLES_BETWEEN_HINTS = 25;
+
     private static final Duration PEER_SLICE = Duration.ofNanos(100_000);
     private static final Duration EVENT_SLICE = Duration.ofNanos(400_000);
 
@@ -26,6 +32,7 @@ public final class ThreadAffinity {
     private static final double UNPIN_BELOW = 0.4;
 
     private List<LinuxThread> loops = List.of();
+    private long samples;
     private boolean pinned;
     private boolean hintsRefused;
 
@@ -43,15 +50,27 @@ public final class ThreadAffinity {
             return;
         }
         try {
-            if (loops.isEmpty()) {
-                loops = named(EVENT_LOOP);
-                loops.forEach(loop -> loop.useSlice(EVENT_SLICE));
-                named(PEER_LOOP).forEach(loop -> loop.useSlice(PEER_SLICE));
+            if (samples++ % SAMPLES_BETWEEN_HINTS == 0) {
+                shortenSlices();
             }
             pinWhileBusy(cores, ownShare);
         } catch (IOException | LastErrorException | LinkageError e) {
             LOG.info("The scheduler takes no hints here, so cuts may wait a little longer: {}", e.toString());
             hintsRefused = true;
+        }
+    }
+
+    private void shortenSlices() throws IOException {
+        List<LinuxThread> threads = LinuxThread.all();
+        loops = threads.stream()
+                .filter(thread -> thread.name().startsWith(EVENT_LOOP))
+                .toList();
+        for (LinuxThread thread : threads) {
+            if (thread.name().startsWith(PEER_LOOP)) {
+                thread.useSlice(PEER_SLICE);
+            } else if (loops.contains(thread) || APPLYING.contains(thread.name())) {
+                thread.useSlice(EVENT_SLICE);
+            }
         }
     }
 
@@ -85,11 +104,5 @@ public final class ThreadAffinity {
                 // It has just ended.
             }
         }
-    }
-
-    private static List<LinuxThread> named(String prefix) throws IOException {
-        return LinuxThread.all().stream()
-                .filter(thread -> thread.name().startsWith(prefix))
-                .toList();
     }
 }
