@@ -4,7 +4,6 @@ import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
 import io.fedcat.client.transport.Transport;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -12,6 +11,7 @@ import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.OutcomeJson;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
@@ -146,7 +146,7 @@ final class Writer {
             throw new CatalogException(reply.problem());
         }
         note(reply.hints().clockMs());
-        return Json.readReply(reply.body(), Outcome.class);
+        return (Outcome<R>) OutcomeJson.read(reply.body());
     }
 
     private static <R extends Receipt> Outcome<R> unknown(RequestId id, Throwable failure) {

@@ -27,6 +27,9 @@ public final class WriteQueue<T> {
     /** Beyond this, a longer wait would only outlast the clients' patience. */
     private static final int ROOM = 32 << 20;
 
+    /** Beyond the room, for requests that were refused before. The largest fits. */
+    private static final int RESERVE = ROOM / 2;
+
     /** A small request takes more memory and time than its bytes say. */
     private static final int BYTES_PER_REQUEST = 2048;
 
@@ -71,11 +74,18 @@ public final class WriteQueue<T> {
         return count;
     }
 
-    /** A line may grow only as large as the room that is left, so there is always some for another table. */
-    public boolean offer(@Nullable TableName table, T request, long bytes) {
+    /**
+     * A line may grow only as large as the room that is left, so there is always some for another table. A request that was
+     * refused before may go further, the more so the longer it has waited. So a full queue admits the oldest first.
+     *
+     * @param seniority from 0 for a new request up to 1
+     */
+    public boolean offer(@Nullable TableName table, T request, long bytes, double seniority) {
         Waiting<T> arrival = new Waiting<>(request, bytes);
         Line line = table == null ? upkeep : lines.getOrDefault(table, new Line(table));
-        if (line.size + arrival.size() > ROOM - (table == null ? upkeep.size : tablesSize)) {
+        // Only a line's first request may use the reserve, or a few flooded tables would take it.
+        double needed = arrival.size() + (line.size == 0 ? -seniority * RESERVE : (1 - seniority / 2) * line.size);
+        if (needed > ROOM - (table == null ? upkeep.size : tablesSize)) {
             return false;
         }
         if (table != null) {

@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -94,7 +95,7 @@ final class Metrics {
 
     void decided(RequestKind kind, int httpStatus, long takenAtNanos) {
         requireNonNull(requireNonNull(requests.get(kind)).get(httpStatus)).increment();
-        requestWaits.record(Duration.ofNanos(System.nanoTime() - takenAtNanos));
+        requestWaits.record(System.nanoTime() - takenAtNanos, TimeUnit.NANOSECONDS);
     }
 
     String scrape() {

@@ -82,8 +82,12 @@ final class ReadEndpoints {
 
     /** For the cheap reads that a write needs. They share one line, which no principal's cuts can hold up. */
     void whenFresh(Consumer<CatalogView> reader, Consumer<Throwable> fail) {
+        beforeWrite(Read.of(reader, fail));
+    }
+
+    void beforeWrite(Read write) {
         node.requireServing();
-        readQueue.enterWrite(reader, fail);
+        readQueue.enterWrite(write);
     }
 
     /** @param bytes the memory that the read holds while it waits, unless that is counted elsewhere */

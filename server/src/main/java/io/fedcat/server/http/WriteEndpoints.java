@@ -16,11 +16,13 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.read.Read;
 import io.fedcat.server.security.Requester;
 import io.fedcat.server.security.RouteAccess;
 import io.fedcat.server.write.EncodedOutcome;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.VoterChange;
+import io.netty.channel.EventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -28,8 +30,9 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.ContextInternal;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,7 @@ final class WriteEndpoints {
     private static final long TIMEOUT_MS = 1600;
 
     private final Context loop;
-    private final Executor onLoop;
+    private final EventLoop eventLoop;
     private final NodeConfig config;
     private final AuthFilter authFilter;
     private final GrantCheck grants;
@@ -54,6 +57,8 @@ final class WriteEndpoints {
     private final ReadEndpoints reads;
     private final Metrics metrics;
     private final Deadlines deadlines;
+    private @Nullable Member lastLeader;
+    private String leaderUrl = "";
 
     WriteEndpoints(
             Context loop,
@@ -69,7 +74,7 @@ final class WriteEndpoints {
         this.grants = grants;
         this.requestMemory = requestMemory;
         this.loop = loop;
-        this.onLoop = task -> loop.runOnContext(unused -> task.run());
+        this.eventLoop = ((ContextInternal) loop).nettyEventLoop();
         this.services = services;
         this.reads = reads;
         this.metrics = metrics;
@@ -108,7 +113,7 @@ final class WriteEndpoints {
                 .compose(allowed -> bytes <= LARGEST_ON_LOOP
                         ? Future.succeededFuture(parse.get())
                         : loop.executeBlocking(parse::get, false))
-                .compose(submission -> submitIfAllowed(requester, sender, submission))
+                .compose(submission -> new PendingWrite(requester, sender, submission).start())
                 .andThen(unused -> share.release());
     }
 
@@ -149,7 +154,11 @@ final class WriteEndpoints {
     /** Empty if this node knows of no leader. Every outcome carries it, so it is not made by parsing a URI. */
     String leaderUrl() {
         Member leader = services.machine().leader();
-        return leader == null ? "" : config.scheme() + "://" + leader.host() + ":" + leader.httpPort();
+        if (!Objects.equals(leader, lastLeader)) {
+            lastLeader = leader;
+            leaderUrl = leader == null ? "" : config.scheme() + "://" + leader.host() + ":" + leader.httpPort();
+        }
+        return leaderUrl;
     }
 
     void listVoters(HttpExchange exchange) {
@@ -206,48 +215,86 @@ final class WriteEndpoints {
                 });
     }
 
-    /** The leader checks a forwarded write too, but it may have been deposed, so its denial is confirmed here. */
-    private Future<EncodedOutcome> submitIfAllowed(Requester requester, Identity sender, Submission submission) {
-        Consumer<Rights> check = rights -> RequiredGrants.check(rights, submission.request());
-        return grants.require(requester, check)
-                .compose(allowed -> forward(sender, requester.authorization(), submission)
-                        .recover(failure -> isDenial(failure)
-                                ? grants.confirmDenial(requester, check)
-                                : Future.failedFuture(failure)));
-    }
-
     private static boolean isDenial(Throwable failure) {
         ErrorCode code = Problem.of(failure).code();
         return code == ErrorCode.FORBIDDEN || code == ErrorCode.UNAUTHENTICATED;
     }
 
-    private Future<EncodedOutcome> forward(Identity sender, String authorization, Submission submission) {
-        long takenAtNanos = System.nanoTime();
-        return promptly(decide(sender, authorization, submission))
-                .onSuccess(verdict ->
-                        metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
-    }
+    /** A write from its parsing to its answer. Only the event loop touches it, except for {@link #decided}. */
+    private final class PendingWrite implements Read {
+        private final Requester requester;
+        private final Identity sender;
+        private final Submission submission;
+        private final Promise<EncodedOutcome> answer = Promise.promise();
+        private final long takenAtNanos = System.nanoTime();
 
-    /**
-     * Every write passes the read barrier first. So one that arrives without a majority never leaves this node, and cannot
-     * apply later. A round on the leader would not do, since a forwarded write could wait there while the leader is frozen.
-     *
-     * <p>A retry whose outcome is in the catalog already is answered from there. If it went through the
-     * log again, then on disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome.
-     * A read replica keeps no outcomes, and leaves this to the leader.
-     */
-    private CompletableFuture<EncodedOutcome> decide(Identity sender, String authorization, Submission submission) {
-        CompletableFuture<CatalogView> confirmed = new CompletableFuture<>();
-        reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
-        return confirmed
-                .thenApply(fresh -> {
-                    // The leader may be of an earlier release, which would call the request malformed.
-                    fresh.level().require(submission.request().level(), "this request");
-                    return fresh;
-                })
-                .thenCompose(fresh -> fresh instanceof Catalog whole && whole.remembers(submission.id())
-                        ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(whole, sender, submission))
-                        : forwarder().submit(sender, authorization, submission, onLoop));
+        PendingWrite(Requester requester, Identity sender, Submission submission) {
+            this.requester = requester;
+            this.sender = sender;
+            this.submission = submission;
+        }
+
+        /**
+         * Every write passes the read barrier first. So one that arrives without a majority never leaves this node, and cannot
+         * apply later. A round on the leader would not do, since a forwarded write could wait there while the leader is frozen.
+         */
+        Future<EncodedOutcome> start() {
+            return grants.require(requester, this::requireGrants).compose(allowed -> {
+                reads.beforeWrite(this);
+                deadlines.add(answer);
+                return answer.future();
+            });
+        }
+
+        /**
+         * A retry whose outcome is in the catalog already is answered from there. If it went through the log again, then on
+         * disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome. A read replica keeps no
+         * outcomes, and leaves this to the leader.
+         */
+        @Override
+        public boolean step(CatalogView fresh) {
+            // The leader may be of an earlier release, which would call the request malformed.
+            fresh.level().require(submission.request().level(), "this request");
+            if (fresh instanceof Catalog whole && whole.remembers(submission.id())) {
+                succeed(EncodedOutcome.ofRetry(whole, sender, submission));
+            } else {
+                var unused = forwarder()
+                        .submit(sender, requester.authorization(), submission, eventLoop)
+                        .whenComplete(this::decided);
+            }
+            return true;
+        }
+
+        /** The leader checks a forwarded write too, but it may have been deposed, so its denial is confirmed here. */
+        @Override
+        public void fail(Throwable failure) {
+            if (isDenial(failure)) {
+                grants.confirmDenial(requester, this::requireGrants).onFailure(answer::tryFail);
+            } else {
+                answer.tryFail(failure);
+            }
+        }
+
+        private void decided(EncodedOutcome outcome, @Nullable Throwable failure) {
+            if (!eventLoop.inEventLoop()) {
+                eventLoop.execute(() -> decided(outcome, failure));
+            } else if (failure == null) {
+                succeed(outcome);
+            } else {
+                fail(failure);
+            }
+        }
+
+        private void succeed(EncodedOutcome outcome) {
+            if (!answer.future().isComplete()) {
+                metrics.decided(RequestKind.of(submission.request()), outcome.httpStatus(), takenAtNanos);
+                answer.complete(outcome);
+            }
+        }
+
+        private void requireGrants(Rights rights) {
+            RequiredGrants.check(rights, submission.request());
+        }
     }
 
     private Forwarder forwarder() {

@@ -113,8 +113,8 @@ public final class ReadQueue {
     }
 
     /** Holds a write until a majority has answered a round that began after it arrived. */
-    public void enterWrite(Consumer<CatalogView> write, Consumer<Throwable> fail) {
-        enter(NODE, 0, Read.of(write, fail), false);
+    public void enterWrite(Read write) {
+        enter(NODE, 0, write, false);
     }
 
     private void enter(String principal, long bytes, Read read, boolean forReader) {

@@ -4,27 +4,26 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.admission.RefusedWrites;
 import io.fedcat.server.admission.WriteQueue;
 import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Result;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts many requests in one log entry, so that they share its syncs, messages and changes of thread. It has no timer: a
- * request goes at once if the log is idle, and otherwise with all those that arrive until an entry has been applied.
+ * Puts many requests in one log entry, so that they share its syncs, messages and changes of thread. A request
+ * goes at once if the log is idle, and otherwise with all those that arrive until an entry has been applied.
  */
 final class Batcher {
     private static final int MAX_UNDER_WAY = 2;
@@ -40,6 +39,14 @@ final class Batcher {
 
     /** Slow disks allow no more entries once this much is under way, since entries wait in every voter's memory. */
     private static final long MAX_BYTES_FOR_SLOW_DISKS = 4 << 20;
+
+    /**
+     * An entry costs each voter as much as some twenty commits do. So after one of this many requests, the next waits for
+     * {@link #BUSY_GAP_NANOS} or until it is full. A writer that sends one request at a time never meets that.
+     */
+    private static final int BUSY_ENTRY = 8;
+
+    private static final long BUSY_GAP_NANOS = 3_000_000;
 
     interface Log {
         CompletableFuture<List<Result>> propose(
@@ -67,8 +74,10 @@ final class Batcher {
      */
     private final Map<RequestId, Awaited> waitingById = new HashMap<>();
 
-    private final Executor outcomes =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-outcomes", true));
+    private final RefusedWrites refused = new RefusedWrites(Runtime.getRuntime().maxMemory() / 64);
+
+    private long gatherUntilNanos = System.nanoTime();
+    private boolean gathering;
 
     /** The entries that have not been applied. */
     private int underWay;
@@ -100,18 +109,22 @@ final class Batcher {
             return earlier.result.copy();
         }
         Awaited awaited = new Awaited(sent, new CompletableFuture<>());
-        if (!queue.offer(WriteQueue.lineOf(sent.submission().request()), awaited, bytes)) {
+        RequestId id = sent.submission().id();
+        long now = System.nanoTime();
+        if (!queue.offer(WriteQueue.lineOf(sent.submission().request()), awaited, bytes, refused.seniority(id, now))) {
+            refused.add(id, now);
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
+        refused.remove(id);
         onQueued.accept(sent.submission().request(), bytes);
-        waitingById.put(sent.submission().id(), awaited);
+        waitingById.put(id, awaited);
         proposeWhatMayGo();
         return awaited.result;
     }
 
     private void proposeWhatMayGo() {
-        while (queue.count() > 0 && hasRoom()) {
+        while (queue.count() > 0 && hasRoom() && !keepsGathering()) {
             List<Awaited> batch = queue.take();
             Leadership leadership = leading.get();
             if (leadership == null) {
@@ -132,6 +145,24 @@ final class Batcher {
         return underWay < most && unanswered < 2 * most;
     }
 
+    private boolean keepsGathering() {
+        long leftNanos = gatherUntilNanos - System.nanoTime();
+        if (leftNanos <= 0 || queue.count() >= WriteQueue.MAX_IN_ENTRY) {
+            return false;
+        }
+        if (!gathering) {
+            gathering = true;
+            CompletableFuture.delayedExecutor(leftNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(this::gathered);
+        }
+        return true;
+    }
+
+    private synchronized void gathered() {
+        gathering = false;
+        proposeWhatMayGo();
+    }
+
     private long mostUnderWay() {
         if (queue.count() >= WriteQueue.MAX_IN_ENTRY) {
             return MAX_FULL_UNDER_WAY;
@@ -147,6 +178,7 @@ final class Batcher {
                 requests.stream().map(AttributedRequest::submission).toList();
         byte[] entry = Entries.submit(stampMs, requests);
         int bytes = entry.length;
+        gatherUntilNanos = System.nanoTime() + (batch.size() >= BUSY_ENTRY ? BUSY_GAP_NANOS : 0);
         underWay++;
         unanswered++;
         bytesUnderWay += bytes;
@@ -159,7 +191,7 @@ final class Batcher {
                     if (failure != null) {
                         fail(batch, failure);
                     } else {
-                        outcomes.execute(() -> complete(batch, results));
+                        complete(batch, results);
                     }
                 });
     }

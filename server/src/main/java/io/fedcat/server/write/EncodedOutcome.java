@@ -8,9 +8,9 @@ import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.OutcomeJson;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.state.Result;
 
@@ -29,7 +29,7 @@ public record EncodedOutcome(int httpStatus, long clockMs, byte[] json) {
         }
         Outcome<?> outcome = ((Answer.Decided) requireNonNull(result.answer())).outcome();
         int status = outcome instanceof Outcome.Saved ? 200 : outcome instanceof Outcome.Refused ? 409 : 410;
-        return new EncodedOutcome(status, result.clockMs(), Json.write(outcome));
+        return new EncodedOutcome(status, result.clockMs(), OutcomeJson.write(outcome));
     }
 
     /** The answer to a retry, from a catalog that {@link Catalog#remembers} its id. */

@@ -1,6 +1,7 @@
 package io.fedcat.server.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.claim.ClaimKind;
@@ -17,6 +18,7 @@ import io.fedcat.server.state.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
@@ -26,7 +28,7 @@ class BatcherTest {
     private static final long HEAVY = 4 << 20;
 
     private final ReplicatedCatalog machine = new ReplicatedCatalog(SELF);
-    private final List<CompletableFuture<List<Result>>> underWay = new ArrayList<>();
+    private final List<CompletableFuture<List<Result>>> underWay = new CopyOnWriteArrayList<>();
     private final List<Runnable> appliers = new ArrayList<>();
     private final List<Long> counted = new ArrayList<>();
 
@@ -88,6 +90,24 @@ class BatcherTest {
         assertThat(retry).isCompletedExceptionally();
         assertThat(batcher.submit(resent, HEAVY)).isNotDone();
         assertThat(underWay).hasSize(2);
+    }
+
+    @Test
+    void aRequestThatWaitsForCompanyGoesAloneIfNoneComes() {
+        machine.lead(1, List.of(SELF));
+        Batcher batcher = batcher(5);
+        for (int table = 0; table < 20; table++) {
+            assertThat(batcher.submit(request("a.t" + table), 100)).isNotDone();
+        }
+        // The timer that ends the wait takes this lock too.
+        synchronized (batcher) {
+            appliers.get(0).run();
+            appliers.get(1).run();
+            assertThat(underWay).hasSize(3);
+            assertThat(batcher.submit(request("a.last"), 100)).isNotDone();
+        }
+
+        await().until(() -> underWay.size() == 4);
     }
 
     private Batcher batcher(long syncMs) {
