@@ -68,6 +68,6 @@ final class WholeTables {
     }
 
     private int slotOf(Table table) {
-        return SLOT * ((int) (table.id() * 0x9E3779B97F4A7C15L >>> Integer.SIZE) & (slots.length / SLOT - 1));
+        return SLOT * ((int) ((table.id() * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (slots.length / SLOT - 1));
     }
 }

@@ -28,7 +28,7 @@ class RaftCodecTest {
         // The first byte names the type, and another type's message has no entries to store.
         for (int bit = Byte.SIZE; bit < Byte.SIZE * sent.length; bit++) {
             byte[] damaged = sent.clone();
-            damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
             assertThatThrownBy(() -> RaftCodec.decode(damaged), "bit %s", bit).isInstanceOf(CatalogException.class);
         }
     }
