@@ -31,11 +31,11 @@ class PlacementIT {
                 .node(0)
                 .pid();
 
-        eventually("the peer loop and both event loops have them")
+        eventually("the peer loop, both event loops and the apply thread have them")
                 .ignoreExceptions()
                 .untilAsserted(() -> assertThat(slicesOf(pid))
                         .filteredOn(nanos -> nanos <= 400_000)
-                        .containsExactlyInAnyOrder(100_000L, 400_000L, 400_000L));
+                        .containsExactlyInAnyOrder(100_000L, 400_000L, 400_000L, 400_000L));
     }
 
     private static List<Long> slicesOf(long pid) throws IOException {
