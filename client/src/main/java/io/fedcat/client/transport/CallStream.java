@@ -1,5 +1,6 @@
 package io.fedcat.client.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,6 +12,7 @@ import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamRequest;
+import io.fedcat.model.table.CatalogTag;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,6 +28,7 @@ import io.vertx.core.net.NetSocket;
 import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's end of a call stream. When it ends, for whatever reason, every call that waits on it fails.
@@ -59,6 +62,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private long lastIdBeforeUpgrade = Long.MAX_VALUE;
 
     private long heardAtNanos = System.nanoTime();
+    private @Nullable CatalogTag named;
     private boolean watching;
     private boolean ended;
 
@@ -73,6 +77,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             lastIdBeforeUpgrade = lastId;
             return upgrade(dialler, node, open).map(unused -> takeOver(end));
         });
+
         this.outbox = new Outbox(loop::later, out -> write(out.toArray()));
         // It may be opened ahead of need, and a refusal says nothing of a call that is made later.
         socket.onFailure(refusal -> {
@@ -80,6 +85,11 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 loop.later(() -> end(refusal));
             }
         });
+    }
+
+    /** The catalog that the node named when it accepted the stream. */
+    Future<CatalogTag> catalog() {
+        return socket.map(unused -> requireNonNull(named));
     }
 
     boolean hasEnded() {
@@ -119,7 +129,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                         : why));
     }
 
-    private static Future<NetSocket> upgrade(Dialler dialler, URI node, HttpClientConnection connection) {
+    private Future<NetSocket> upgrade(Dialler dialler, URI node, HttpClientConnection connection) {
         RequestOptions options = new RequestOptions()
                 .setURI(Frames.PATH)
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
@@ -128,7 +138,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 // Without a handler of its own, the request would log the socket's eventual close as an error.
                 .compose(request -> request.exceptionHandler(unused -> {}).connect())
                 .compose(response -> {
-                    dialler.checkCatalog(node, response, false);
+                    named = dialler.checkCatalog(node, response, false);
                     if (response.statusCode() >= 401
                             && "application/json".equals(response.getHeader(HttpHeaders.CONTENT_TYPE))) {
                         return response.body().map(body -> {

@@ -107,14 +107,18 @@ public final class Caller implements Transport {
                     catalog.given().stream().map(nodes::openApart).toList(),
                     Math.min(Call.ANSWER_MS, NANOSECONDS.toMillis(timeoutNanos) / 2));
             poll = begun;
-            var unusedChoice = begun.start().whenComplete((tag, failure) -> {
-                if (failure == null) {
-                    catalog.adopt(tag);
-                    endPoll().forEach(each -> start(each.call, each.deadlineNanos, each.reply));
-                } else if (begun.equals(poll)) {
-                    endPoll().forEach(each -> each.reply.completeExceptionally(failure));
-                }
-            });
+            var unusedChoice = begun.start(
+                            call.call.message() instanceof Call.Streamed && call.call.node() == null
+                                    ? nodes.firstFor(call.call)
+                                    : null)
+                    .whenComplete((tag, failure) -> {
+                        if (failure == null) {
+                            catalog.adopt(tag);
+                            endPoll().forEach(each -> start(each.call, each.deadlineNanos, each.reply));
+                        } else if (begun.equals(poll)) {
+                            endPoll().forEach(each -> each.reply.completeExceptionally(failure));
+                        }
+                    });
         }
     }
 
@@ -125,7 +129,7 @@ public final class Caller implements Transport {
         CatalogPoll ended = poll;
         poll = null;
         if (ended != null) {
-            ended.stop();
+            ended.stop(catalog.tag());
         }
         return waited;
     }

@@ -5,6 +5,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.CatalogTag;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,11 +17,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks all of a new client's addresses which catalog they serve. The first answer will not do, because it may come from a
+ * Asks a new client's addresses which catalog they serve. The first answer will not do, because it may come from a
  * cluster that has taken a dead node's port. It has connections of its own, so that the client keeps none to each node.
+ *
+ * <p>A connection costs a node as much as a dozen cuts. So at first it asks just a majority, one of which answers by accepting
+ * the stream that the client needs anyway.
  */
 final class CatalogPoll {
     private static final Call QUESTION = Call.read(new Query("/v1/clock"));
+    private static final long ASK_ALL_AFTER_MS = 20;
     private static final long PAUSE_STEP_MS = 10;
     private static final long LONGEST_PAUSE_MS = 250;
     private static final long UNHINTED_PAUSE_MS = 1000;
@@ -35,6 +40,9 @@ final class CatalogPoll {
     private final Set<URI> waiting = new HashSet<>();
 
     private final Set<URI> dead = new HashSet<>();
+    private final List<NodeConnections> unasked;
+    private @Nullable NodeConnections home;
+    private @Nullable CatalogTag homeNamed;
     private boolean waitedEnough;
     private Problem lastFailure = new Problem(ErrorCode.UNAVAILABLE, "no node answered");
 
@@ -42,20 +50,41 @@ final class CatalogPoll {
     CatalogPoll(Loop loop, List<NodeConnections> nodes, long patienceMs) {
         this.loop = loop;
         this.nodes = nodes;
+        this.unasked = new ArrayList<>(nodes);
         var unused = loop.after(patienceMs, () -> {
             waitedEnough = true;
             decide();
         });
     }
 
-    /** Asks until it has chosen, a node has refused the credential, or it is stopped. */
-    CompletableFuture<CatalogTag> start() {
-        nodes.forEach(node -> ask(node, 1));
+    /**
+     * Asks until it has chosen, a node has refused the credential, or it is stopped.
+     *
+     * @param streamTo one of the addresses, if the client is about to open a stream to it
+     */
+    CompletableFuture<CatalogTag> start(@Nullable NodeConnections streamTo) {
+        home = streamTo;
+        var unused = loop.after(ASK_ALL_AFTER_MS, this::askAll);
+        Collections.shuffle(unasked, ThreadLocalRandom.current());
+        List<NodeConnections> first = unasked.stream()
+                .filter(node -> streamTo == null || !node.url().equals(streamTo.url()))
+                .limit(nodes.size() / 2 + (streamTo == null ? 1 : 0))
+                .toList();
+        unasked.removeAll(first);
+        if (streamTo != null) {
+            streamTo.stream().catalog().onComplete(tag -> streamNamed(streamTo.url(), tag), failure -> askAll());
+        }
+        first.forEach(node -> ask(node, 1));
         return chosen;
     }
 
-    void stop() {
+    /** @param adopted the client's catalog, if it has one by now */
+    void stop(@Nullable CatalogTag adopted) {
         chosen.cancel(false);
+        // A stream that is still being opened will be checked against the adopted catalog, like any other.
+        if (home != null && (adopted == null || (homeNamed != null && !adopted.equals(homeNamed)))) {
+            home.closeIdleStream();
+        }
         // Not at once: the other nodes' answers may be among the events that the loop is handling. If the waiting
         // calls' new
         // connections got the closed ones' descriptors, Netty would hand those events to them, and log an error.
@@ -76,6 +105,22 @@ final class CatalogPoll {
 
     private boolean isOverloaded() {
         return lastFailure.code() == ErrorCode.OVERLOADED;
+    }
+
+    private void streamNamed(URI url, CatalogTag tag) {
+        homeNamed = tag;
+        unasked.removeIf(node -> node.url().equals(url));
+        waiting.remove(url);
+        dead.remove(url);
+        denials.remove(url);
+        named.put(url, tag);
+        decide();
+    }
+
+    private void askAll() {
+        List<NodeConnections> rest = List.copyOf(unasked);
+        unasked.clear();
+        rest.forEach(node -> ask(node, 1));
     }
 
     private void ask(NodeConnections node, int attempt) {
@@ -125,6 +170,8 @@ final class CatalogPoll {
                     new CatalogException(denials.values().iterator().next()));
         } else if (heardAll && tags.size() == 1 && waiting.size() <= named.size()) {
             chosen.complete(tags.iterator().next());
+        } else if (tags.size() > 1 || !denials.isEmpty() || !dead.isEmpty() || !waiting.isEmpty()) {
+            askAll();
         }
     }
 }

@@ -102,7 +102,7 @@ public final class NodeSelector {
             if (call.isCut() && known.size() > 1 && standby.isDueAfterRead()) {
                 at(afterReader()).stream();
             }
-            return at(call.isWrite() ? writer : reader);
+            return firstFor(call);
         }
         // Two silent nodes may mean a lost zone, even if the nodes name no zones. Going on in order, more slowly each
         // time, no call would get past that zone.
@@ -126,6 +126,11 @@ public final class NodeSelector {
             lastResort = lastResort == null ? url : lastResort;
         }
         return lastResort == null ? null : at(lastResort);
+    }
+
+    /** The node that is asked first. Until the client has chosen its catalog, it is one of those that were given. */
+    NodeConnections firstFor(Call call) {
+        return at(call.isWrite() ? writer : reader);
     }
 
     private String zoneOf(URI url) {
