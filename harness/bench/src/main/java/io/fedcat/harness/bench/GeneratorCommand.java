@@ -39,8 +39,8 @@ public final class GeneratorCommand implements Callable<Integer> {
         long heap = heapGib == null ? GeneratorProcess.mostBytes() : (long) heapGib << 30;
         // With fewer cores than it may use, other processes may want the rest, and there is no telling which.
         Optional<List<Integer>> own = Affinity.allowed().filter(allowed -> allowed.size() == cores);
-        Seats seats = Seats.of(
-                own.orElse(IntStream.range(0, cores).boxed().toList()), own.isPresent(), new Share(0, 1), false);
+        Seats seats =
+                Seats.of(own.orElse(IntStream.range(0, cores).boxed().toList()), own.isPresent(), new Share(0, 1), 1);
         return GeneratorProcess.launch(seats, heap, addressOf(coordinator), Map.of())
                 .waitFor();
     }

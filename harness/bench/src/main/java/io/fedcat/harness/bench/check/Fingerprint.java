@@ -4,6 +4,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.codec.Packing;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -32,23 +33,25 @@ public final class Fingerprint {
     private final Table table;
     private final long layout;
     private final long lanes;
+    private final long files;
     private final long value;
 
-    private Fingerprint(Table table, long layout, long lanes) {
+    private Fingerprint(Table table, long layout, long lanes, long files) {
         this.table = table;
         this.layout = layout;
         this.lanes = lanes;
+        this.files = files;
         long hash = join(
-                join(join(join(layout, lanes), table.id()), table.changedAt()),
+                join(join(join(join(layout, lanes), files), table.id()), table.changedAt()),
                 table.schema().id());
         for (Source source : table.sources()) {
-            hash = source.bounds() instanceof FileBounds files ? join(hash, files) : join(hash, source.lanes());
+            hash = source.bounds() instanceof LaneBounds own ? join(hash, own) : hash;
         }
         this.value = hash;
     }
 
     public static Fingerprint of(Table table) {
-        return new Fingerprint(table, layoutOf(table), laneChange(null, table));
+        return new Fingerprint(table, layoutOf(table), laneChange(null, table), filesOf(table));
     }
 
     /** The fingerprint of another version of the same table. */
@@ -58,7 +61,10 @@ public final class Fingerprint {
         }
         return sharesSources(other)
                 ? new Fingerprint(
-                        other, sharesLists(other) ? layout : layoutOf(other), lanes + laneChange(table, other))
+                        other,
+                        sharesLists(other) ? layout : layoutOf(other),
+                        lanes + laneChange(table, other),
+                        sharesFiles(other) ? files : filesOf(other))
                 : of(other);
     }
 
@@ -78,6 +84,23 @@ public final class Fingerprint {
             same = is.mapping() == was.mapping() && is.marks() == was.marks();
         }
         return same;
+    }
+
+    private boolean sharesFiles(Table other) {
+        boolean same = true;
+        for (int i = 0; same && i < other.sources().size(); i++) {
+            Bounds is = other.sources().get(i).bounds();
+            same = is instanceof LaneBounds || is == table.sources().get(i).bounds();
+        }
+        return same;
+    }
+
+    private static long filesOf(Table table) {
+        long hash = 0;
+        for (Source source : table.sources()) {
+            hash = source.bounds() instanceof FileBounds own ? join(hash, own) : hash;
+        }
+        return hash;
     }
 
     private boolean sharesSources(Table other) {

@@ -18,11 +18,15 @@ public record Seats(List<Integer> readers, List<Integer> others, int otherThread
     /** One for a generator's writers and one for its collector. A collector that falls behind stops it for seconds. */
     private static final int OTHERS_EACH = 2;
 
-    /** @param tireless whether the run is one of commits, whose writers need most of the cores */
-    public static Seats of(List<Integer> cores, boolean mayPin, Share generator, boolean tireless) {
+    /** The readers' share of the cores in a run of commits, whose writers need most of them. */
+    public static final double BESIDE_TIRELESS_WRITERS = 0.1;
+
+    /** @param readersShare the part of the work that is cuts. The readers get four fifths of the cores at most */
+    public static Seats of(List<Integer> cores, boolean mayPin, Share generator, double readersShare) {
         int generators = generator.count();
         int besideOthers = Math.max(generators, cores.size() - OTHERS_EACH * generators);
-        int mostForReaders = Math.max(1, tireless ? cores.size() / 10 : Math.min(4 * cores.size() / 5, besideOthers));
+        int mostForReaders = Math.max(
+                1, Math.min((int) (readersShare * cores.size()), Math.min(4 * cores.size() / 5, besideOthers)));
         int each = Math.max(1, mostForReaders / generators);
         int forReaders = Math.min(each * generators, mostForReaders);
         List<Integer> readers = IntStream.range(0, each)

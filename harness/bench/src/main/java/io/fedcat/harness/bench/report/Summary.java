@@ -103,12 +103,13 @@ public final class Summary {
                 report.cutsChecked()));
         report.faults()
                 .forEach(fault -> lines.add(format(
-                        "fault      %s at %.1f s: no cut for %,d ms, no commit for %,d ms, longest wait %s",
+                        "fault      %s at %.1f s: no cut for %,d ms, no commit for %,d ms, longest wait %s, p99 back after %s",
                         fault.fault(),
                         fault.atS(),
                         fault.cutGapMs(),
                         fault.commitGapMs(),
-                        ms(fault.longestCutWaitMs()))));
+                        ms(fault.longestCutWaitMs()),
+                        ms(fault.recoveryMs()))));
         report.wrongAnswerExamples().stream().limit(5).forEach(example -> lines.add("WRONG      " + example));
         report.troubles().forEach(trouble -> lines.add("TROUBLE    " + trouble));
         lines.add(format(

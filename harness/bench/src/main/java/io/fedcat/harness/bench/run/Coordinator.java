@@ -87,7 +87,7 @@ public final class Coordinator {
             Cores cores = stage.cores();
             List<Seats> seats = IntStream.range(0, stage.generators())
                     .mapToObj(i -> Seats.of(
-                            cores.generators(), cores.pinned(), new Share(i, stage.generators()), mode == Mode.COMMITS))
+                            cores.generators(), cores.pinned(), new Share(i, stage.generators()), readersShare()))
                     .toList();
             generators.launch(seats, heap, stage.environment());
             cores.confineSelf(seats.get(0));
@@ -111,6 +111,24 @@ public final class Coordinator {
                 generators.sharedFile()));
         progress.accept("connecting " + workload.readers().clients() + " clients");
         generators.order(new Message.Connect());
+    }
+
+    /** A cut and a commit cost a generator about the same. A search for capacity goes far beyond the workload's cuts. */
+    private double readersShare() {
+        double cuts = workload.readers().cutsPerS()
+                * Math.max(1, workload.readers().burst().factor());
+        return switch (mode) {
+            case COMMITS -> Seats.BESIDE_TIRELESS_WRITERS;
+            case CAPACITY -> 1;
+            case LOAD ->
+                cuts
+                        / Math.max(
+                                1,
+                                cuts
+                                        + workload.tables().stream()
+                                                .mapToDouble(Group::commitsPerS)
+                                                .sum());
+        };
     }
 
     private long warmupStart() {

@@ -11,6 +11,12 @@ public record Group(
         Range.notNegative("weight", weight);
     }
 
+    /** About how many publishes and hand-offs of logs fall due in a second. */
+    public double commitsPerS() {
+        double publishes = publishers.everyMs > 0 ? 1000 / publishers.everyMs : 0;
+        return count * (publishes + (movers.perTable > 0 ? partitions / movers.everyS : 0));
+    }
+
     public record Publishers(double everyMs) {
         public Publishers {
             Range.notNegative("every_ms", everyMs);
