@@ -57,6 +57,16 @@ record LinuxThread(int id, String name) {
         return threads;
     }
 
+    /** How long it has been ready to run, but without a core. It is 0 where the kernel does not count that. */
+    long waitedNanos() {
+        try {
+            return Long.parseLong(Files.readString(Path.of("/proc/self/task/" + id + "/schedstat"))
+                    .split(" ", -1)[1]);
+        } catch (IOException notCounted) {
+            return 0;
+        }
+    }
+
     void keepTo(BitSet cores) {
         C.LIBRARY.sched_setaffinity(id, MASK_BYTES, Arrays.copyOf(cores.toByteArray(), MASK_BYTES));
     }

@@ -13,14 +13,18 @@ import org.slf4j.LoggerFactory;
  * compiler's. And on a busy node each event loop is pinned to a core of its own, or the scheduler would often have two of
  * them queue for one core while another is idle. A quiet node is not pinned, since a pinned loop cannot get away from
  * whatever else takes its core.
+ *
+ * <p>Beside loops that never rest, the apply thread would get less than half a core, and commits would stall behind cuts. So
+ * while it is kept waiting, the loops leave one core to the other threads.
  */
 public final class ThreadAffinity {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadAffinity.class);
 
     private static final String PEER_LOOP = "fedcat-peers";
     private static final String EVENT_LOOP = "vert.x-eventloo";
+    private static final String APPLY_THREAD = "JRaft-FSMCaller";
     /** A follower's cuts wait for these two, which take entries in and apply them. */
-    private static final List<String> APPLYING = List.of("fedcat-raft-inb", "JRaft-FSMCaller");
+    private static final List<String> APPLYING = List.of("fedcat-raft-inb", APPLY_THREAD);
 
     /** Some threads start only when they are first needed. */
     private static final int SAMPLES_BETWEEN_HINTS = 25;
@@ -31,9 +35,24 @@ public final class ThreadAffinity {
     private static final double PIN_ABOVE = 0.55;
     private static final double UNPIN_BELOW = 0.4;
 
+    /** The part of its time that the apply thread may wait for a core. */
+    private static final double STARVED_ABOVE = 0.25;
+
+    private static final long YIELD_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private enum Placement {
+        FREE,
+        PINNED,
+        YIELDING
+    }
+
     private List<LinuxThread> loops = List.of();
+    private List<LinuxThread> appliers = List.of();
+    private long waitedNanos;
+    private long sampledAtNanos = System.nanoTime();
+    private long yieldUntilNanos = System.nanoTime();
     private long samples;
-    private boolean pinned;
+    private Placement placement = Placement.FREE;
     private boolean hintsRefused;
 
     private ThreadAffinity() {}
@@ -65,6 +84,9 @@ public final class ThreadAffinity {
         loops = threads.stream()
                 .filter(thread -> thread.name().startsWith(EVENT_LOOP))
                 .toList();
+        appliers = threads.stream()
+                .filter(thread -> thread.name().equals(APPLY_THREAD))
+                .toList();
         for (LinuxThread thread : threads) {
             if (thread.name().startsWith(PEER_LOOP)) {
                 thread.useSlice(PEER_SLICE);
@@ -75,15 +97,34 @@ public final class ThreadAffinity {
     }
 
     private void pinWhileBusy(BitSet cores, double ownShare) throws IOException {
+        boolean starved = isApplyingStarved();
         // With more cores than loops, it most likely shares them with others who would choose the same ones.
-        boolean busy = cores.cardinality() == loops.size() && ownShare > (pinned ? UNPIN_BELOW : PIN_ABOVE);
-        if (busy && !pinned) {
-            pin(loops, cores);
-        } else if (pinned && !busy) {
-            // Threads that a pinned loop has started are pinned too.
-            unpin(LinuxThread.all(), cores);
+        boolean busy = cores.cardinality() == loops.size()
+                && ownShare > (placement == Placement.FREE ? PIN_ABOVE : UNPIN_BELOW);
+        Placement next = !busy ? Placement.FREE : starved && loops.size() > 2 ? Placement.YIELDING : Placement.PINNED;
+        if (next == placement) {
+            return;
         }
-        pinned = busy;
+        placement = next;
+        // Threads that a pinned loop has started are pinned too.
+        keepTo(LinuxThread.all(), cores);
+        if (next == Placement.PINNED) {
+            pin(loops, cores);
+        } else if (next == Placement.YIELDING) {
+            keepTo(loops, cores.get(0, cores.length() - 1));
+        }
+    }
+
+    /** Whether it has been, in the last few seconds. */
+    private boolean isApplyingStarved() {
+        long now = System.nanoTime();
+        long waited = appliers.stream().mapToLong(LinuxThread::waitedNanos).sum();
+        if (waited - waitedNanos > STARVED_ABOVE * (now - sampledAtNanos)) {
+            yieldUntilNanos = now + YIELD_NANOS;
+        }
+        waitedNanos = waited;
+        sampledAtNanos = now;
+        return now - yieldUntilNanos < 0;
     }
 
     private static void pin(List<LinuxThread> loops, BitSet cores) {
@@ -96,7 +137,7 @@ public final class ThreadAffinity {
         }
     }
 
-    private static void unpin(List<LinuxThread> threads, BitSet cores) {
+    private static void keepTo(List<LinuxThread> threads, BitSet cores) {
         for (LinuxThread thread : threads) {
             try {
                 thread.keepTo(cores);
