@@ -6,7 +6,6 @@ import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Table;
@@ -140,8 +139,9 @@ abstract class BinaryCut implements Read {
         }
         long tableBytes = 0;
         for (int i = 0; i < wanted.size() && tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP; i++) {
-            Table table = fresh.find(wanted.get(i).table());
-            tableBytes += table == null || table.changedAt() == wanted.get(i).held() ? 0 : Lineage.bytesOf(table);
+            Wanted each = wanted.get(i);
+            PackedTable packed = fresh.findPacked(each.table());
+            tableBytes += packed == null ? encoded.bytesFor(fresh.find(each.table()), each.held()) : packed.cutBytes();
         }
         return tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP;
     }

@@ -80,7 +80,16 @@ final class EncodedTables {
         }
     }
 
-    /** Likewise as an array, which may be shared and must not be changed. */
+    /** About how much {@link #writeBinary} would have to read. */
+    long bytesFor(@Nullable Table table, long held) {
+        if (table == null || table.changedAt() == held) {
+            return 0;
+        }
+        int known = wholes.lengthOf(table);
+        return known > 0 ? known : Lineage.bytesOf(table);
+    }
+
+    /** Like {@link #writeBinary}, but as an array, which may be shared and must not be changed. */
     byte[] binary(@Nullable Table table, long held) {
         if (table == null || table.changedAt() == held) {
             return table == null ? ABSENT : UNCHANGED;

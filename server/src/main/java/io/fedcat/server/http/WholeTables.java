@@ -32,16 +32,22 @@ final class WholeTables {
         this.maxBytes = Integer.highestOneBit((int) Math.max(MAX_TABLE_BYTES, maxBytes));
     }
 
-    /** Writes the encoding of that very version, and says whether it had it. */
-    boolean copyTo(ByteWriter out, Table table) {
+    /** The length of the encoding of that very version, or 0 if it is not here. */
+    int lengthOf(Table table) {
         int slot = slotOf(table);
-        if (slots[slot + ID] != table.id()
-                || slots[slot + CHANGED_AT] != table.changedAt()
-                || slots[slot + START] < written - ring.length) {
-            return false;
+        boolean here = slots[slot + ID] == table.id()
+                && slots[slot + CHANGED_AT] == table.changedAt()
+                && slots[slot + START] >= written - ring.length;
+        return here ? (int) slots[slot + LENGTH] : 0;
+    }
+
+    /** Writes that encoding, and says whether it had it. */
+    boolean copyTo(ByteWriter out, Table table) {
+        int length = lengthOf(table);
+        if (length > 0) {
+            out.raw(ring, (int) slots[slotOf(table) + START] & (ring.length - 1), length);
         }
-        out.raw(ring, (int) slots[slot + START] & (ring.length - 1), (int) slots[slot + LENGTH]);
-        return true;
+        return length > 0;
     }
 
     /** Keeps what {@code out} holds from {@code start} on, unless that is large. */
