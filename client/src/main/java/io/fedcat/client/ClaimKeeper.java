@@ -11,17 +11,24 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Renews held claims three times a lifetime. Those that fall due together share a request. */
 final class ClaimKeeper {
     private static final int RENEWALS_PER_LIFETIME = 3;
-    private static final int GATHER_MS = 20;
+    private static final long MIN_GATHER_MS = 20;
+
+    /** A renewal may wait for others for this part of its claim's lifetime, of which two thirds are left. */
+    private static final int GATHER_PART = 50;
+
+    private static final long MAX_GATHER_MS = 1000;
 
     private final Tasks loop;
     private final Writer writer;
     private final List<HeldClaim> due = new ArrayList<>();
+    private long renewAtNanos;
     private boolean closed;
 
     ClaimKeeper(Tasks loop, Writer writer) {
@@ -48,10 +55,14 @@ final class ClaimKeeper {
             return;
         }
         due.add(held);
+        long gatherMs =
+                Math.max(MIN_GATHER_MS, Math.min(MAX_GATHER_MS, held.claim().ttlMs() / GATHER_PART));
+        long latestNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(gatherMs);
         if (due.size() == RenewClaims.MAX_TOKENS) {
             renewDue();
-        } else if (due.size() == 1) {
-            loop.after(GATHER_MS, this::renewDue);
+        } else if (due.size() == 1 || latestNanos - renewAtNanos < 0) {
+            renewAtNanos = latestNanos;
+            loop.after(gatherMs, this::renewDue);
         }
     }
 
