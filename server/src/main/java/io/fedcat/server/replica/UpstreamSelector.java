@@ -44,6 +44,7 @@ final class UpstreamSelector {
     private final Map<Member, Long> shunnedAtNanos = new HashMap<>();
     private final Map<Member, Pace> paces = new HashMap<>();
 
+    private boolean leaderFirst;
     private List<NodeAnnouncement> present = List.of();
     private List<NodeAnnouncement> ranked = List.of();
 
@@ -63,7 +64,7 @@ final class UpstreamSelector {
     Member best(Predicate<Member> free) {
         if (!nodeDirectory.get().equals(present)) {
             present = nodeDirectory.get();
-            boolean leaderFirst = present.stream()
+            leaderFirst = present.stream()
                             .filter(node -> node.role() == NodeStatus.Role.REPLICA)
                             .count()
                     <= MAX_FED_BY_LEADER;
@@ -122,11 +123,13 @@ final class UpstreamSelector {
         return shunnedAtNanos.containsKey(voter.member());
     }
 
+    /** A leader waits for no round of its own, so it would outpace every follower, and end up feeding all replicas. */
     private boolean isOutpaced(NodeAnnouncement voter, List<NodeAnnouncement> candidates) {
         long usual = usualNanos(voter.member());
         return usual > GOOD_NANOS
                 && candidates.stream()
                         .anyMatch(other -> other.zone().equals(voter.zone())
+                                && (leaderFirst || !isLeader(other))
                                 && !isShunned(other)
                                 && 2 * usualNanos(other.member()) < usual);
     }

@@ -33,4 +33,24 @@ class UpstreamSelectorTest {
 
         assertThat(feeders.best(any -> true)).isNotNull().isNotIn(failed);
     }
+
+    @Test
+    void oneOfManyReplicasLeavesASlowFollowerForTheLeaderOnlyOnceItFails() {
+        List<NodeAnnouncement> nodes = IntStream.range(0, UpstreamSelector.MAX_FED_BY_LEADER + 3)
+                .mapToObj(i -> new NodeAnnouncement(
+                        Member.parse("n%d@127.0.0.1:1:2".formatted(i)),
+                        "",
+                        i == 0 ? NodeStatus.Role.LEADER : i == 1 ? NodeStatus.Role.FOLLOWER : NodeStatus.Role.REPLICA,
+                        100))
+                .toList();
+        Member follower = nodes.get(1).member();
+        UpstreamSelector feeders = new UpstreamSelector("", () -> nodes, () -> 0);
+        for (int pull = 0; pull < 1000; pull++) {
+            feeders.answered(follower, MILLISECONDS.toNanos(30));
+        }
+        assertThat(feeders.best(any -> true)).isEqualTo(follower);
+
+        feeders.shun(follower);
+        assertThat(feeders.best(any -> true)).isEqualTo(nodes.get(0).member());
+    }
 }
