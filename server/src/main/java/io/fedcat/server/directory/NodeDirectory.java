@@ -10,6 +10,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.admission.RecentRate;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -44,6 +45,11 @@ public final class NodeDirectory {
     /** With this many replicas for each voter, feeding them is work enough, and the voters ask for no readers. */
     private static final int REPLICAS_THAT_FILL_A_VOTER = 6;
 
+    /** A leader also parses and answers every write. For each so many commits a second it gets a tenth fewer readers. */
+    private static final int COMMITS_PER_TENTH = 11_000;
+
+    private static final int MOST_TENTHS_FOR_COMMITS = 6;
+
     private record Heard(NodeAnnouncement presence, long atNanos) {}
 
     private final NodeConfig config;
@@ -59,6 +65,8 @@ public final class NodeDirectory {
     private NodeAnnouncement own;
     private int announcementsAsReplica;
     private boolean left;
+    private final RecentRate commits = new RecentRate(System.nanoTime());
+    private long version;
 
     private NodeDirectory(
             NodeConfig config,
@@ -88,8 +96,11 @@ public final class NodeDirectory {
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-roster", true))
                 .scheduleWithFixedDelay(
                         () -> {
-                            NodeStatus.Role role = ownStatus.get().role();
-                            peers.loop().execute(() -> announce(role));
+                            NodeStatus status = ownStatus.get();
+                            peers.loop().execute(() -> {
+                                countCommits(status.version());
+                                var unused = announce(status.role());
+                            });
                         },
                         0,
                         ANNOUNCE_EVERY_MS,
@@ -184,6 +195,14 @@ public final class NodeDirectory {
                 .exceptionally(someAreDown -> null);
     }
 
+    /** What a node loads or replays while it catches up says nothing of the present rate. */
+    void countCommits(long newVersion) {
+        commits.add(
+                own.canFeed() || own.role() == NodeStatus.Role.REPLICA ? Math.max(0, newVersion - version) : 0,
+                System.nanoTime());
+        version = newVersion;
+    }
+
     private Stream<Member> audience() {
         boolean searching = config.replica() && present.stream().noneMatch(NodeAnnouncement::canFeed);
         return Stream.concat(voters().stream(), searching ? config.peers().stream() : Stream.of())
@@ -229,8 +248,13 @@ public final class NodeDirectory {
                 serving().filter(each -> trustedReplicas.test(each.member())).toList();
         int room = Math.max(1, voters.size()) * REPLICAS_THAT_FILL_A_VOTER;
         int voterShare = Listing.FULL_SHARE * Math.max(0, room - listed.size()) / room;
+        int tenthsLess =
+                (int) Math.min(MOST_TENTHS_FOR_COMMITS, commits.perSecond(System.nanoTime()) / COMMITS_PER_TENTH);
+        int leaderShare = voterShare * (10 - tenthsLess) / 10;
         listings = Listing.format(Stream.concat(
-                        voters.stream().map(voter -> new Listing(config.urlOf(voter), zoneOf(voter), voterShare)),
+                        voters.stream()
+                                .map(voter -> new Listing(
+                                        config.urlOf(voter), zoneOf(voter), leads(voter) ? leaderShare : voterShare)),
                         listed.stream()
                                 .map(each -> new Listing(config.urlOf(each.member()), each.zone(), each.share())))
                 .toList());
@@ -242,6 +266,11 @@ public final class NodeDirectory {
 
     private boolean isServing(String name) {
         return serving().anyMatch(replica -> replica.member().name().equals(name));
+    }
+
+    private boolean leads(Member voter) {
+        Heard last = heard.get(voter.name());
+        return last != null && last.presence.role() == NodeStatus.Role.LEADER;
     }
 
     private String zoneOf(Member voter) {

@@ -2,6 +2,7 @@ package io.fedcat.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.cluster.Listing;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
@@ -95,6 +96,24 @@ class NodeDirectoryTest {
         replica.announce(NodeStatus.Role.CATCHING_UP).join();
 
         assertThat(replica.votersByNearness()).containsExactly(self);
+    }
+
+    @Test
+    void aLeaderOfManyCommitsGetsFewerReaders() {
+        Member self = VOTERS.get(0);
+        NodeDirectory leader =
+                NodeDirectory.ofVoter(config(self), reaching(self, List.of()), () -> VOTERS, any -> true);
+        leader.countCommits(1_000_000_000);
+        leader.announce(NodeStatus.Role.LEADER).join();
+        assertThat(Listing.parseAll(leader.listings()))
+                .extracting(Listing::share)
+                .containsOnly(100);
+
+        leader.countCommits(2_000_000_000);
+        leader.announce(NodeStatus.Role.LEADER).join();
+        assertThat(Listing.parseAll(leader.listings()))
+                .extracting(Listing::share)
+                .containsExactly(40, 100, 100, 100, 100);
     }
 
     private static byte[] announcementOf(Member replica) {
