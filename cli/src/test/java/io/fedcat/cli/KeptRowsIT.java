@@ -71,6 +71,7 @@ class KeptRowsIT {
                 "damaged",
                 "lost_column",
                 "detached",
+                "sent_again",
                 "resumed")) {
             create(table, true);
         }
@@ -110,6 +111,8 @@ class KeptRowsIT {
         String csv = "id,note,port,volume\n1,sent,Oslo,\n2,sent,,0.1\n3,sent,,0.123456789012\n";
         run("ingest t.lost_column", write(csv, ".csv")).text();
         ingest("detached", "rows", 1, 3);
+        ingest("sent_again", "rows", 1, 2);
+        ingest("sent_again", "rows", 2, 3);
         ingest("damaged", "rows", 3, 4);
         toFiles("damaged", "rows");
         Files.writeString(dataFiles("damaged").get(0), "no longer Parquet");
@@ -166,6 +169,16 @@ class KeptRowsIT {
 
         run("publisher t.renamed --once").text();
         assertThat(ids("renamed")).isEqualTo(numbers(1, 20));
+    }
+
+    @Test
+    void aRowThatWasSentAgainIsMissingOnce() {
+        run("backup check t.sent_again").text();
+
+        Path export = exportAndIngest("sent_again", 3);
+
+        assertThat(ids("sent_again")).isEqualTo("1 2 3");
+        assertThat(rowsIn(export.resolve("other"), "note")).containsExactly("2 sent");
     }
 
     @Test

@@ -84,7 +84,10 @@ final class Exporter {
         });
     }
 
-    /** Nothing makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. */
+    /**
+     * Nothing makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. Nor is an
+     * older equal of the newest: a salvage may have given it up, after which it was ingested again.
+     */
     private static void sortByKey(Spill lacking, Spill missing, Spill other) throws IOException {
         AtomicReference<@Nullable RowCopy> firstOfKey = new AtomicReference<>();
         lacking.forEachSorted(copy -> {
@@ -94,8 +97,10 @@ final class Exporter {
                 firstOfKey.set(copy);
             }
             if (copy.kind() == RowCopy.Kind.KEPT) {
-                (first.kind() == RowCopy.Kind.KEPT && first.restoredAt() == copy.restoredAt() ? missing : other)
-                        .add(copy);
+                boolean isRepeated = !first.origin().equals(copy.origin()) && first.covers(copy);
+                boolean isMissing =
+                        first.kind() == RowCopy.Kind.KEPT && first.restoredAt() == copy.restoredAt() && !isRepeated;
+                (isMissing ? missing : other).add(copy);
             }
         });
     }
