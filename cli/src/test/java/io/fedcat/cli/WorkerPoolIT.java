@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -19,6 +22,8 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -72,6 +77,41 @@ class WorkerPoolIT extends OnOneNode {
             pool.stop();
             assertThat(client.claims(TableName.parse("port.calls")).join().claims())
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void poolsPublishAHeavyTableTogetherAndOutliveItsOwner() throws IOException {
+        TableName table = TableName.parse("heavy.calls");
+        create(
+                        table.toString(),
+                        "{name: log, kind: log, lanes: 4, location: T/log}, {name: files, kind: files, location: T/files}")
+                .text();
+        AtomicLong appended = new AtomicLong();
+        Callable<List<Claim>> publishers = () -> {
+            append(table.toString(), "{\"id\": " + appended.incrementAndGet() + "}");
+            return client.claims(table).join().claims().stream()
+                    .filter(claim -> claim.source().equals("log") && claim.kind() == ClaimKind.WRITE)
+                    .toList();
+        };
+        try (FedcatProcess owner =
+                new FedcatProcess(cluster, "workers heavy.* --name owner", "-Dfedcat.segments=always")) {
+            await().atMost(PATIENCE).until(publishers, claims -> claims.size() == 1);
+            try (FedcatProcess guest =
+                    new FedcatProcess(cluster, "workers heavy.* --name guest", "-Dfedcat.segments=always")) {
+                await().atMost(PATIENCE).until(publishers, claims -> claims.size() == 2);
+
+                owner.handle().destroyForcibly();
+                await().atMost(PATIENCE)
+                        .until(
+                                publishers,
+                                claims -> claims.size() == 1
+                                        && claims.get(0).lanes().equals(LaneSet.first(4)));
+                awaitHealth("heavy", "healthy log " + appended.get());
+
+                guest.stop();
+                assertThat(client.claims(table).join().claims()).isEmpty();
+            }
         }
     }
 

@@ -6,18 +6,20 @@ public enum Segmenting {
      * Records are published first, and whoever needs them decodes them. New events are visible a tenth of a second sooner, and a publisher
      * needs no file store. It is off because a busy table then costs several times as much. See journal/decisions/decode-before-publishing.md.
      */
-    NEVER(Long.MAX_VALUE, Long.MAX_VALUE),
+    NEVER(Long.MAX_VALUE, Long.MAX_VALUE, Double.POSITIVE_INFINITY),
     /** A quiet table's files would cost more requests than they save work. */
-    WHEN_BUSY(256, 65_536),
+    WHEN_BUSY(256, 65_536, 20_000),
     /** For tests, whose few records should go the way of a busy table's. */
-    ALWAYS(1, 1);
+    ALWAYS(1, 1, 0);
 
     private static final String PROPERTY = "fedcat.segments";
 
     private final long recordsInRound;
     private final long positionsInLog;
+    private final double recordsASecond;
 
-    Segmenting(long recordsInRound, long positionsInLog) {
+    Segmenting(long recordsInRound, long positionsInLog, double recordsASecond) {
+        this.recordsASecond = recordsASecond;
         this.recordsInRound = recordsInRound;
         this.positionsInLog = positionsInLog;
     }
@@ -37,6 +39,11 @@ public enum Segmenting {
     /** Whether so many new records are worth a segment. */
     public boolean writes(long records) {
         return records >= recordsInRound;
+    }
+
+    /** Whether a log that grows by so many records a second is heavy, so that its publishers should share it. */
+    public boolean shares(double rate) {
+        return rate >= recordsASecond;
     }
 
     /** Whether a mover should look into the cache of a log that shows so many positions. */

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.Stores;
@@ -239,6 +241,48 @@ class SegmentsIT extends OnOneTable {
         collector.collect(retention);
         assertThat(cache().listHeads()).isEmpty();
         assertThat(asked).hasValue(1);
+    }
+
+    @Test
+    void twoPublishersShareAHeavyLogAndOneGoesOnAlone() {
+        try (Publisher second =
+                new Publisher(shipments.context("second").withSegmenting(Segmenting.ALWAYS), LOG, Duration.ZERO)) {
+            eventually(() -> {
+                publish(8);
+                second.round();
+                return writeClaims().size() == 2 && isAllPublished();
+            });
+            assertThat(writeClaims())
+                    .extracting(claim -> claim.lanes().toString())
+                    .containsExactlyInAnyOrder("0-1", "2-3");
+            assertThat(writeClaims()).allMatch(claim -> claim.ttlMs() <= 1500);
+            assertThat(coverOfANewReader().gaps()).isEmpty();
+        }
+        eventually(() -> {
+            publish(8);
+            return isAllPublished();
+        });
+        shipments.assertExact();
+    }
+
+    @Test
+    void aPublisherWithASeatTakesNoClaimFromAnOperator() {
+        publish(8);
+        publish(8);
+        try (Turn repair = Turn.seize(shipments.context("operator"), LOG, ClaimKind.WRITE)) {
+            IntStream.range(0, 3).forEach(round -> publish(8));
+            assertThat(writeClaims()).extracting(Claim::token).containsExactly(repair.token());
+        }
+    }
+
+    private List<Claim> writeClaims() {
+        return new TableClient(shipments.context("test")).claims(LOG, ClaimKind.WRITE);
+    }
+
+    private boolean isAllPublished() {
+        Table table = shipments.table();
+        Source log = table.source(LOG);
+        return shipments.stores().log(table, log).ends(4).equals(log.lanes().end());
     }
 
     private WorkerContext context(Segmenting segmenting) {

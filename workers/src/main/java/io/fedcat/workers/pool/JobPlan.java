@@ -43,11 +43,7 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
         for (Source source : table.sources()) {
             String name = source.name();
             if (source.kind() == SourceKind.LOG) {
-                plans.add(new JobPlan(
-                        "publisher of '" + name + "'",
-                        JobKind.PUBLISH,
-                        List.of(source.location()),
-                        context -> new Publisher(context, name, Publisher.DEFAULT_EVERY)));
+                plans.add(publisher(source));
             } else if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
                 plans.add(new JobPlan(
                         "folder of '" + name + "'",
@@ -87,6 +83,23 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
                 Inspector::new));
         plans.add(collector(locations));
         return plans;
+    }
+
+    /** All that a pool runs for another pool's table. */
+    static List<JobPlan> ofPublishers(Table table) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .map(JobPlan::publisher)
+                .toList();
+    }
+
+    private static JobPlan publisher(Source log) {
+        String name = log.name();
+        return new JobPlan(
+                "publisher of '" + name + "'",
+                JobKind.PUBLISH,
+                List.of(log.location()),
+                context -> new Publisher(context, name, Publisher.DEFAULT_EVERY));
     }
 
     /** All that a dropped table still needs. */

@@ -6,6 +6,8 @@ import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.inspect.Inspector;
+import io.fedcat.workers.publish.Publisher;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The jobs that a pool runs for one table. They have their own store connections, which close when the table leaves the pool. */
 final class PooledTable {
@@ -22,28 +25,57 @@ final class PooledTable {
     /** Each keeps a thread, perhaps for ever. */
     private static final int MAX_LOST_ROUNDS = 4;
 
+    /** A publisher that has just started has not seen yet how heavy its log is. */
+    private static final Duration SHARED_FOR_AT_LEAST = Duration.ofSeconds(10);
+
     private record Started(JobPlan plan, Job job) {}
 
     private final long id;
-    private final HeldClaim claim;
     private final WorkerContext context;
     private final Scheduler scheduler;
     private final Map<String, Started> byRole = new LinkedHashMap<>();
     private CompletableFuture<Void> cancelledJobsEnded = CompletableFuture.completedFuture(null);
     private final List<Job> lost = new ArrayList<>();
+    private @Nullable HeldClaim claim;
+    private boolean shared;
+    private long heldAtNanos;
     private long schemaId;
     private long charge;
     private boolean declined;
 
-    PooledTable(long id, HeldClaim claim, WorkerContext context, Scheduler scheduler) {
+    PooledTable(long id, WorkerContext context, Scheduler scheduler) {
         this.id = id;
-        this.claim = claim;
         this.context = context;
         this.scheduler = scheduler;
     }
 
     long id() {
         return id;
+    }
+
+    /**
+     * Makes the table this pool's own. The catalog has ended any earlier claim.
+     *
+     * @param byFirstLane whether the claim leaves the other lanes as seats for publishers
+     */
+    void hold(HeldClaim newClaim, boolean byFirstLane) {
+        if (claim != null) {
+            claim.stopRenewing();
+        }
+        claim = newClaim;
+        shared = byFirstLane;
+        heldAtNanos = System.nanoTime();
+    }
+
+    /** Whether the pool should claim the table again, so that others begin or cease to help. */
+    boolean needsAnotherClaim() {
+        boolean wantsHelp =
+                jobs().anyMatch(job -> job.worker() instanceof Publisher publisher && publisher.wantsHelp());
+        return shared ? !wantsHelp && System.nanoTime() - heldAtNanos > SHARED_FOR_AT_LEAST.toNanos() : wantsHelp;
+    }
+
+    boolean isShared() {
+        return shared;
     }
 
     /** The schema that the jobs were planned for. */
@@ -120,7 +152,8 @@ final class PooledTable {
     /** Gives the table up. The result completes once the rounds that are under way have ended. */
     CompletableFuture<Void> stop() {
         run(schemaId, List.of());
-        return CompletableFuture.allOf(claim.release(), cancelledJobsEnded.thenRunAsync(context.stores()::close));
+        CompletableFuture<Void> closed = cancelledJobsEnded.thenRunAsync(context.stores()::close);
+        return claim == null ? closed : CompletableFuture.allOf(claim.release(), closed);
     }
 
     private Started start(JobPlan plan) {

@@ -1,6 +1,7 @@
 package io.fedcat.workers.pool;
 
 import static io.fedcat.client.Blocking.await;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.HeldClaim;
@@ -16,6 +17,8 @@ import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -49,6 +52,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A pool in which a table is stuck says so in its reports, and keeps trying. Another pool takes the table over if it can reach
  * the stores, which it checks before any takeover. So a table is never left without a pool to report on it.
+ *
+ * <p>A heavy table is published by all pools together; see {@link GuestTables}.
  */
 public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
@@ -78,6 +83,7 @@ public final class WorkerPool implements AutoCloseable {
     private final Map<TableName, Long> refusedAtNanos = new HashMap<>();
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private final Takeovers takeovers;
+    private final GuestTables guests;
     private long reportedAtNanos = System.nanoTime();
     private long soughtOffersAtNanos = System.nanoTime();
 
@@ -86,6 +92,7 @@ public final class WorkerPool implements AutoCloseable {
         this.settings = settings;
         this.options = options;
         this.takeovers = new Takeovers(settings);
+        this.guests = new GuestTables(client, takeovers, this::pooled);
         this.name = options.name() + "-" + UUID.randomUUID().toString().substring(0, 6);
         this.ended = CompletableFuture.runAsync(this::run, task -> new Thread(task, "fedcat-pool").start());
     }
@@ -134,7 +141,8 @@ public final class WorkerPool implements AutoCloseable {
             Thread.currentThread().interrupt();
         } finally {
             awaitAll(
-                    Stream.concat(held.values().stream().map(PooledTable::stop), Stream.of(dropped.stop()))
+                    Stream.of(held.values().stream().map(PooledTable::stop), guests.stop(), Stream.of(dropped.stop()))
+                            .flatMap(some -> some)
                             .toList(),
                     GRACE);
         }
@@ -155,10 +163,21 @@ public final class WorkerPool implements AutoCloseable {
         Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
         free.stream()
                 .limit(MAX_CLAIMS_PER_LOOK)
-                .forEach(table -> attempts.put(table.name(), acquire(definitionOf(table), false)));
+                .forEach(table ->
+                        attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name()))));
         boolean more = free.size() > attempts.size();
         takeOver(wanted, attempts);
+        held.forEach((table, pooled) -> {
+            if (pooled.needsAnotherClaim() && !refusedAtNanos.containsKey(table)) {
+                attempts.put(
+                        table,
+                        acquire(definitionOf(Objects.requireNonNull(listed.get(table))), true, !pooled.isShared()));
+            }
+        });
         attempts.forEach(this::adopt);
+        guests.look(listed.values().stream()
+                .filter(table -> !held.containsKey(table.name()))
+                .toList());
         return more;
     }
 
@@ -192,7 +211,7 @@ public final class WorkerPool implements AutoCloseable {
                                 LaneBudget.chargeOf(probe.join()), probe.join().id(), held.values())) {
                     refusedAtNanos.put(table, System.nanoTime());
                 } else if (!held.containsKey(table) && !attempts.containsKey(table)) {
-                    attempts.put(table, acquire(probe, true));
+                    attempts.put(table, acquire(probe, true, guests.has(table)));
                 }
             });
             probes.clear();
@@ -290,42 +309,60 @@ public final class WorkerPool implements AutoCloseable {
         });
     }
 
-    private record Acquired(Table table, HeldClaim claim) {}
+    private record Acquired(Table table, HeldClaim claim, boolean byFirstLane) {}
 
     private CompletableFuture<Table> definitionOf(TableList.Entry entry) {
         return client.cut(entry.name()).thenApply(PinnedCut::table);
     }
 
-    /** Gives nothing if another pool was quicker. */
-    private CompletableFuture<Optional<Acquired>> acquire(CompletableFuture<Table> definition, boolean takeOver) {
-        return definition.thenCompose(table -> client.submit(new AcquireClaim(
-                        table.name(),
-                        table.sources().get(0).name(),
-                        ClaimKind.POOL,
-                        LaneSet.NONE,
-                        name,
-                        options.claimTtl().toMillis(),
-                        takeOver))
-                .thenApply(outcome -> outcome instanceof Outcome.Refused<?> refused
-                                && refused.code() == ErrorCode.CLAIM_HELD
-                        ? Optional.empty()
-                        : Optional.of(new Acquired(
-                                table, client.keepRenewed(outcome.orThrow().claim())))));
+    /** Gives nothing if another pool was quicker. A free table is claimed by its first lane if publishers have seats in the others. */
+    private CompletableFuture<Optional<Acquired>> acquire(
+            CompletableFuture<Table> definition, boolean takeOver, boolean byFirstLane) {
+        return definition.thenCompose(table -> {
+            Source first = table.sources().get(0);
+            boolean hasSeats = first.kind() == SourceKind.LOG;
+            LaneSet lanes = byFirstLane && hasSeats ? LaneSet.of(0) : LaneSet.NONE;
+            return client.submit(new AcquireClaim(
+                            table.name(),
+                            first.name(),
+                            ClaimKind.POOL,
+                            lanes,
+                            name,
+                            options.claimTtl().toMillis(),
+                            takeOver))
+                    .thenCompose(outcome -> {
+                        if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.CLAIM_HELD) {
+                            return hasSeats && !byFirstLane
+                                    ? acquire(definition, false, true)
+                                    : completedFuture(Optional.empty());
+                        }
+                        HeldClaim claim = client.keepRenewed(outcome.orThrow().claim());
+                        return completedFuture(Optional.of(new Acquired(table, claim, byFirstLane)));
+                    });
+        });
     }
 
     private void adopt(TableName table, CompletableFuture<Optional<Acquired>> attempt) {
         try {
             attempt.join().ifPresent(acquired -> {
-                PooledTable pooled = new PooledTable(acquired.table.id(), acquired.claim, contextOf(table), scheduler);
-                held.put(table, pooled);
-                plan(pooled, acquired.table);
-                LOG.info("Takes on {}", table);
+                PooledTable pooled = held.get(table);
+                if (pooled == null) {
+                    pooled = guests.promote(acquired.table).orElseGet(() -> pooled(acquired.table));
+                    held.put(table, pooled);
+                    plan(pooled, acquired.table);
+                    LOG.info("Takes on {}", table);
+                }
+                pooled.hold(acquired.claim, acquired.byFirstLane);
             });
         } catch (CompletionException e) {
             // As when the table is in quarantine, the pool's principal may not write to it, or a probe has failed.
             LOG.warn("Could not claim {}: {}", table, e.getMessage());
             refusedAtNanos.put(table, System.nanoTime());
         }
+    }
+
+    private PooledTable pooled(Table table) {
+        return new PooledTable(table.id(), contextOf(table.name()), scheduler);
     }
 
     /** It has stores of its own, which its user must close. */

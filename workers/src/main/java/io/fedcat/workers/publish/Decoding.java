@@ -11,6 +11,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,10 @@ final class Decoding {
     /** About ten milliseconds of work. */
     private static final long POSITIONS_PER_TASK = 8_192;
 
+    /** A log that is slow to give its records, or a process that is starved, must not hide them. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private final long beganAtNanos = System.nanoTime();
     private final Function<LaneRange, BatchReader> read;
     private final AtomicLong bytesLeft;
 
@@ -35,7 +40,7 @@ final class Decoding {
         this.bytesLeft = new AtomicLong(mostBytes);
     }
 
-    /** A range ends early at a record that does not fit or cannot be read, and when the memory is used up. */
+    /** A range ends early at a record that does not fit or cannot be read, and when the memory or the time is used up. */
     static List<DecodedRange> of(LogTail tail, Projection columns, long mostBytes) {
         Decoding decoding = new Decoding(tail.reader(columns), mostBytes);
         List<List<LaneRange>> tasks = Slices.of(tail.grown(), LaneRange::length, POSITIONS_PER_TASK);
@@ -49,8 +54,12 @@ final class Decoding {
         return started.stream().flatMap(task -> Futures.await(task).stream()).toList();
     }
 
+    private boolean isSpent() {
+        return bytesLeft.get() <= 0 || System.nanoTime() - beganAtNanos > PATIENCE.toNanos();
+    }
+
     private Optional<DecodedRange> decode(LaneRange range) {
-        if (range.length() == 0 || bytesLeft.get() <= 0) {
+        if (range.length() == 0 || isSpent()) {
             return Optional.empty();
         }
         List<Batch> batches = new ArrayList<>();
@@ -58,7 +67,8 @@ final class Decoding {
         try (BatchReader reader = read.apply(range)) {
             for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
                 batches.add(batch);
-                if (bytesLeft.addAndGet(-batch.heapBytes()) <= 0) {
+                bytesLeft.addAndGet(-batch.heapBytes());
+                if (isSpent()) {
                     end = batch.position(batch.size() - 1) + 1;
                     break;
                 }

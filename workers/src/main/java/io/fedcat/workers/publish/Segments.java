@@ -49,7 +49,6 @@ final class Segments {
 
     private final WorkerContext context;
     private final SegmentWriter writer;
-    private final String source;
 
     /** While one round's files are overdue, no others are begun. */
     private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
@@ -57,10 +56,9 @@ final class Segments {
     private Duration rest = Duration.ZERO;
     private long failedAtNanos = System.nanoTime();
 
-    Segments(WorkerContext context, Block block) {
+    Segments(WorkerContext context) {
         this.context = context;
-        this.source = block.source();
-        this.writer = new SegmentWriter(context.stores(), block, WRITERS);
+        this.writer = new SegmentWriter(context.stores(), WRITERS);
     }
 
     /** A store that keeps failing is tried less and less often, so that it delays few publishes. */
@@ -69,7 +67,8 @@ final class Segments {
     }
 
     /** @param memory for the decoded rows. It is given back once they are written, however late. */
-    Round write(Table table, LogTail tail, BatchMemory memory) {
+    Round write(Table table, Block block, LogTail tail, BatchMemory memory) {
+        String source = block.source();
         boolean begun = false;
         try {
             List<DecodedRange> decoded =
@@ -82,7 +81,7 @@ final class Segments {
             CompletableFuture<SegmentWriter.Written> files = CompletableFuture.supplyAsync(
                     () -> {
                         try (memory) {
-                            return writer.write(table, tail.grown(), decoded);
+                            return writer.write(table, block, tail.grown(), decoded);
                         }
                     },
                     WRITERS);
@@ -92,7 +91,7 @@ final class Segments {
             rest = Duration.ZERO;
             return new Round(bytes, () -> writer.published(written));
         } catch (StoreException | ExecutionException | TimeoutException e) {
-            noteFailure(e instanceof ExecutionException ? String.valueOf(e.getCause()) : e.toString());
+            noteFailure(source, e instanceof ExecutionException ? String.valueOf(e.getCause()) : e.toString());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
@@ -103,7 +102,7 @@ final class Segments {
         return new Round(0, () -> {});
     }
 
-    private void noteFailure(String why) {
+    private void noteFailure(String source, String why) {
         if (rest.isZero()) {
             LOG.warn(
                     "{} publishes '{}' of {} without segments for now: {}",

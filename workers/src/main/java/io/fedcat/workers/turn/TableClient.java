@@ -57,8 +57,12 @@ public final class TableClient {
         return await(context.client().clock()).level();
     }
 
+    public List<Claim> claims() {
+        return await(context.client().claims(context.table())).claims();
+    }
+
     public List<Claim> claims(String source, ClaimKind kind) {
-        return await(context.client().claims(context.table())).claims().stream()
+        return claims().stream()
                 .filter(claim -> claim.source().equals(source) && claim.kind() == kind)
                 .toList();
     }

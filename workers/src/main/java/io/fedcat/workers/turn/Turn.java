@@ -124,6 +124,11 @@ public final class Turn implements AutoCloseable {
         return held.token();
     }
 
+    /** As it was granted. */
+    public Claim claim() {
+        return held.claim();
+    }
+
     public LaneSet lanes() {
         return held.claim().lanes();
     }

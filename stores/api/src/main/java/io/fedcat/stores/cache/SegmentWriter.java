@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link Block}'s new records into the cache before they are published, as <em>segments</em>, and then their {@link Head}.
@@ -31,21 +32,21 @@ public final class SegmentWriter {
 
     /** The files of one round, which are durable. */
     public static final class Written {
+        private final CacheDirectory directory;
         private final List<Recent> listed;
 
-        private Written(List<Recent> listed) {
+        private Written(CacheDirectory directory, List<Recent> listed) {
+            this.directory = directory;
             this.listed = listed;
         }
     }
 
     private final Stores stores;
-    private final Block block;
     private final Executor threads;
-    private volatile List<Recent> published = List.of();
+    private volatile @Nullable Written published;
 
-    public SegmentWriter(Stores stores, Block block, Executor threads) {
+    public SegmentWriter(Stores stores, Executor threads) {
         this.stores = stores;
-        this.block = block;
         this.threads = threads;
     }
 
@@ -54,7 +55,7 @@ public final class SegmentWriter {
      * @param grown the ranges that will be published, exactly
      * @param decoded any of their positions. The others stay gaps, for a renderer to fill.
      */
-    public Written write(Table table, List<LaneRange> grown, List<DecodedRange> decoded) {
+    public Written write(Table table, Block block, List<LaneRange> grown, List<DecodedRange> decoded) {
         long began = System.nanoTime();
         Source log = table.source(block.source());
         Source home = TableCache.requireHome(table);
@@ -70,17 +71,21 @@ public final class SegmentWriter {
                 directory,
                 block.headOf(after(log.lanes(), grown)),
                 listed.stream().map(Recent::segment).toList());
-        return new Written(listed);
+        return new Written(directory, listed);
     }
 
     /** Notes that a round's ranges were published. Only then may heads of later ends list its segments. */
     public void published(Written round) {
-        published = round.listed;
+        published = round;
     }
 
-    /** Anyone may delete the cache. */
+    /** Anyone may delete the cache. It is another one after a restore, whose catalog may give the same positions to other records. */
     private List<Recent> stillListed(CacheDirectory directory, long now) {
-        List<Recent> young = published.stream()
+        Written last = published;
+        if (last == null || !last.directory.equals(directory)) {
+            return List.of();
+        }
+        List<Recent> young = last.listed.stream()
                 .filter(recent -> now - recent.atNanos < LISTED_FOR.toNanos())
                 .toList();
         return young.isEmpty() || directory.hasFile(young.get(0).segment.file().name()) ? young : List.of();

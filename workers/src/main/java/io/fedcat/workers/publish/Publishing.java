@@ -1,0 +1,222 @@
+package io.fedcat.workers.publish;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
+import io.fedcat.stores.cache.Block;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.Turn;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A publisher's work under one claim, on one block of lanes. While those are busy, it first decodes their new records and writes
+ * them to the cache, as {@link Segments}.
+ */
+final class Publishing implements AutoCloseable {
+    private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
+
+    /** A block stays busy for so long after its last large round, and the log is checked as a whole this often meanwhile. */
+    private static final Duration BUSY_FOR = Duration.ofSeconds(2);
+
+    /** A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for seconds. */
+    private static final long MOST_DECODED = 4_000_000;
+
+    private static final long MOST_BYTES = 128 << 20;
+
+    enum Result {
+        PUBLISHED,
+        LANES_ADDED,
+        REFUSED
+    }
+
+    private final WorkerContext context;
+    private final String source;
+    private final Turn turn;
+    private final Optional<LaneSet> share;
+    private final Consumer<Source> onBusyRound;
+    private final Block block;
+    private final Segments segments;
+    private boolean joined;
+    private boolean busy;
+    private boolean behind;
+    private long largeAtNanos;
+    private long checkedAtNanos;
+
+    /**
+     * @param share the turn's lanes, unless it is for all of them
+     * @param onBusyRound is shown the log in each round that may write segments
+     */
+    Publishing(
+            WorkerContext context,
+            String source,
+            Turn turn,
+            Optional<LaneSet> share,
+            Segments segments,
+            Consumer<Source> onBusyRound) {
+        LaneSet.Run lanes = turn.lanes().runs().get(0);
+        this.context = context;
+        this.source = source;
+        this.turn = turn;
+        this.share = share;
+        this.onBusyRound = onBusyRound;
+        this.block = new Block(source, lanes.first(), lanes.last());
+        this.segments = segments;
+    }
+
+    long token() {
+        return turn.token();
+    }
+
+    boolean isFor(Optional<LaneSet> wanted) {
+        return share.equals(wanted);
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
+    /** Whether the last round took about as much as fits in memory, so that more is probably waiting. */
+    boolean isBehind() {
+        return behind;
+    }
+
+    Result round() {
+        turn.resume();
+        Result result = publish(turn.table());
+        turn.rest();
+        return result;
+    }
+
+    @Override
+    public void close() {
+        turn.close();
+    }
+
+    private Result publish(Table table) {
+        Source log = table.source(source);
+        int lanes = log.lanes().count();
+        if (share.isPresent() ? block.last() >= lanes : block.last() != lanes - 1) {
+            return Result.LANES_ADDED;
+        }
+        boolean firstRound = !joined;
+        if (firstRound) {
+            // Once is enough: a claim covers no lane, and no source, that came after it.
+            Joining.join(context, table, log);
+            joined = true;
+        }
+        long now = System.nanoTime();
+        busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
+        if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
+            return publishWithSegments(table) ? Result.PUBLISHED : Result.REFUSED;
+        }
+        checkedAtNanos = now;
+        LogStore store = context.stores().log(table, log);
+        LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
+        List<LaneRange> ranges = grown(log.lanes(), ends);
+        long records = positions(ranges);
+        busy = records <= MOST_DECODED
+                && (busy
+                        || (context.segmenting().writes(records)
+                                && canWriteSegments(table)
+                                && turn.level().has(FormatLevel.LEVEL_12)));
+        boolean saved = busy ? publishWithSegments(table) : ranges.isEmpty() || commit(table, ranges, ends.identity());
+        int added = ends.end().size() - lanes;
+        if (added == 0) {
+            return saved ? Result.PUBLISHED : Result.REFUSED;
+        }
+        // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
+        AddLanes more = new AddLanes(table.name(), table.schema().id(), source, lanes, LaneVector.zeros(added));
+        return isSaved(turn.commit(List.of(more), 0, added + " new lanes")) ? Result.LANES_ADDED : Result.REFUSED;
+    }
+
+    private List<LaneRange> grown(LaneBounds shown, LogEnds ends) {
+        LaneVector published = shown.end();
+        // A log that others published without an identity gets one from an empty range.
+        boolean unidentified = shown.identity() == null && !published.equals(LaneVector.zeros(published.size()));
+        return block.lanes()
+                .filter(lane -> ends.end().get(lane) > published.get(lane)
+                        // A lane that was attached at its end gets its mark from an empty range.
+                        || ends.revision().get(lane) != shown.revisionOf(lane)
+                        || (unidentified && lane == 0))
+                .mapToObj(lane -> new LaneRange(
+                        lane,
+                        published.get(lane),
+                        ends.end().get(lane),
+                        ends.revision().get(lane)))
+                .toList();
+    }
+
+    /** A segment names the log's identity, which the first publish records. */
+    private boolean canWriteSegments(Table table) {
+        return table.source(source).lanes().identity() != null
+                && TableCache.homeOf(table).isPresent()
+                && segments.areWorthTrying();
+    }
+
+    private boolean publishWithSegments(Table table) {
+        Source log = table.source(source);
+        onBusyRound.accept(log);
+        LogTail tail;
+        Runnable onPublished = () -> {};
+        try (BatchMemory records = BatchMemory.takeShare(MOST_BYTES)) {
+            tail = context.stores()
+                    .log(table, log)
+                    .tail(log.lanes(), block.lanes().boxed().toList(), records.bytes());
+            behind = false;
+            if (positions(tail.grown()) > 0) {
+                Segments.Round round = segments.write(table, block, tail, BatchMemory.takeShare(records.bytes()));
+                onPublished = round.onPublished();
+                behind = round.bytes() >= records.bytes() / 3;
+            }
+        }
+        if (context.segmenting().writes(positions(tail.grown()))) {
+            largeAtNanos = System.nanoTime();
+        }
+        boolean saved = tail.grown().isEmpty() || commit(table, tail.grown(), tail.identity());
+        if (saved) {
+            onPublished.run();
+        }
+        return saved;
+    }
+
+    private static long positions(List<LaneRange> ranges) {
+        return ranges.stream().mapToLong(LaneRange::length).sum();
+    }
+
+    private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity) {
+        long records = positions(ranges);
+        String what = records + " positions";
+        turn.report(Step.STAGED, records, what);
+        Publish publish =
+                new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
+        return isSaved(turn.commit(List.of(publish), Step.PUBLISHED, records, what));
+    }
+
+    /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */
+    private static boolean isSaved(Optional<Problem> refusal) {
+        if (refusal.isPresent() && LASTING_REFUSALS.contains(refusal.get().code())) {
+            throw new CatalogException(refusal.get());
+        }
+        return refusal.isEmpty();
+    }
+}
