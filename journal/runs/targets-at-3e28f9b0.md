@@ -120,11 +120,11 @@ One or two runs each, on a shared machine, of the stores, workers and engines as
 
 | Work | Target | Result | |
 |---|---|---|---|
-| [One worker pool](../../docs/workers.md#a-pool), on 4 cores, at `fb314f3` on a VM | 1,000 tables of 100 events/s within their period of 30 s, in 4 GiB | from the log into files, no event stayed over 29.2 s in 15 minutes; 1.4 GB | reached |
+| [One worker pool](workers-before-segments.md#a-pool), on 4 cores, at `fb314f3` on a VM | 1,000 tables of 100 events/s within their period of 30 s, in 4 GiB | from the log into files, no event stayed over 29.2 s in 15 minutes; 1.4 GB | reached |
 | | the same, through a row store | 113 s on SQLite; 500 tables kept the period | **missed** |
 | | a broken table delays no other | 30.0 s beside 100 tables whose logs hang, against 29.2 without them | reached |
 | A wrong or silent store at `table create` | reported within 10 s | 7.6 s for a whole command, on a busy machine | reached |
-| [From the log into files](../../docs/workers.md#how-much-they-can-do) | 400,000 events/s for five minutes, with hand-offs keeping up | no event stayed over 42 s; 1.5 cores, 2.4 GB | reached |
+| [From the log into files](workers-before-segments.md#one-large-table) | 400,000 events/s for five minutes, with hand-offs keeping up | no event stayed over 42 s; 1.5 cores, 2.4 GB | reached |
 | | the same, beside heavy other work | 47 s; 1.8 cores. An earlier commit took 84 s once, and nothing was mended | reached, but not always |
 | [40 TB in 200,000 files](../../docs/stores.md#a-long-history) | a cut is no larger, and folding keeps up | 317 bytes against 314; the slowest fold took 309 ms | reached |
 | [A query's memory](../../docs/querying.md#speed-and-memory) | does not grow with the table | 228 MB for 1,000 files, 354 for 20,000 and 395 for 200,000 | **missed**, by a little |
