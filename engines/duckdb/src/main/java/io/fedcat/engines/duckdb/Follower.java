@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final System.Logger LOG = System.getLogger(Follower.class.getName());
     private static final Duration INTEREST = Duration.ofMinutes(1);
-    private static final long LEAST_PAUSE_MS = 60;
+    private static final long LEAST_PAUSE_MS = 40;
     private static final long MOST_PAUSE_MS = 1000;
     private static final int MAX_FILES = 16_384;
 
@@ -124,6 +124,7 @@ final class Follower {
         if (!fresh.isEmpty()) {
             inBackground(atEnd -> CachedFiles.among(fresh, MAX_FILES, stores, scan, atEnd));
         }
+        new RecentRows(stores, scan.table(), cover).keep(scan);
     }
 
     private void fetchStored(TableScan scan, Source source) {

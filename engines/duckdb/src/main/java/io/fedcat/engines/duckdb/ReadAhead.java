@@ -24,12 +24,12 @@ final class ReadAhead {
     /** The rest of a split with large values is read when DuckDB asks for it. */
     private static final long MAX_BYTES_OF_SPLIT = 2 << 20;
 
-    private final Stores stores;
+    private final RecentRows recent;
     private final TableScan scan;
     private final Map<Split, CompletableFuture<BatchReader>> started = new ConcurrentHashMap<>();
 
-    ReadAhead(Stores stores, TableScan scan) {
-        this.stores = stores;
+    ReadAhead(RecentRows recent, TableScan scan) {
+        this.recent = recent;
         // DuckDB asks for the first column when it needs none.
         this.scan = scan.columns().isEmpty()
                 ? scan.select(scan.table().schema().columns().subList(0, 1))
@@ -45,7 +45,8 @@ final class ReadAhead {
     /** Starts on the short ranges among these splits. Closing the database closes the readers that were not taken. */
     void start(List<Split> splits, Database database) {
         splits.stream()
-                .filter(split -> !(split instanceof Split.OfCache) && split.mostRows() <= MAX_ROWS_OF_SPLIT)
+                .filter(split -> recent.has(split)
+                        || (!(split instanceof Split.OfCache) && split.mostRows() <= MAX_ROWS_OF_SPLIT))
                 .limit(MAX_SPLITS)
                 .forEach(split -> started.put(split, Threads.start(() -> buffer(split))));
         database.afterClose(() -> started.values().forEach(ReadAhead::discard));
@@ -56,7 +57,7 @@ final class ReadAhead {
         CompletableFuture<BatchReader> reading =
                 scan.columns().containsAll(wanted.columns()) ? started.remove(split) : null;
         if (reading == null) {
-            return wanted.batches(stores, split);
+            return recent.read(wanted, split);
         }
         List<Integer> places =
                 wanted.columns().stream().map(scan.columns()::indexOf).toList();
@@ -73,7 +74,7 @@ final class ReadAhead {
     private BatchReader buffer(Split split) {
         BatchMemory share = BatchMemory.takeShare(MAX_BYTES_OF_SPLIT);
         try {
-            BatchReader batches = scan.batches(stores, split).ahead(share.bytes(), share::resize);
+            BatchReader batches = recent.read(scan, split).ahead(share.bytes(), share::resize);
             return BatchReader.closing(batches, () -> {
                 try (share) {
                     batches.close();

@@ -34,9 +34,10 @@ record TableView(
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
         CachedFiles.forgetReplaced(scan.table(), cover);
-        List<Split> lanes = new ArrayList<>();
+        RecentRows recent = new RecentRows(stores, scan.table(), cover);
+        List<Split> lanes = new ArrayList<>(recent.splits());
         long counted = 0;
-        for (Split split : scan.laneSplitsThroughCache(stores, cover)) {
+        for (Split split : scan.laneSplitsThroughCache(stores, recent.rest())) {
             OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(split) : OptionalLong.empty();
             if (rows.isPresent()) {
                 counted += rows.getAsLong();
@@ -44,7 +45,7 @@ record TableView(
                 lanes.add(split);
             }
         }
-        ReadAhead readers = new ReadAhead(stores, scan);
+        ReadAhead readers = new ReadAhead(recent, scan);
         if (readsRows && !need.mayStopEarly()) {
             readers.start(lanes, database);
         }

@@ -3,9 +3,14 @@ package io.fedcat.engines.duckdb;
 import static io.fedcat.engines.duckdb.TestCatalog.row;
 import static io.fedcat.engines.duckdb.TestTable.FILES;
 import static io.fedcat.engines.duckdb.TestTable.LOG;
+import static io.fedcat.engines.duckdb.TestTable.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +79,28 @@ class ReusedDuckDbIT {
                 assertThatThrownBy(() -> other.text(read)).hasMessageContaining("Permission Error");
             }
         }
+    }
+
+    @Test
+    void theRowsThatACacheLacksFollowEachCutsCorrections() {
+        TestTable table = CATALOG.create("t.recent", "a long", "b long");
+        table.put(ROWS, 0, 10, id -> Map.of("a", 1, "b", 1));
+        Table rendered = table.cut().table();
+        CATALOG.stores().cache(rendered).render(rendered);
+        table.put(ROWS, 10, 20, id -> Map.of("a", 1, "b", 1));
+        String sums = "SELECT count(*), sum(a)::int FROM t.recent";
+        assertThat(CATALOG.query(sums)).containsExactly(row(20L, 20));
+        Cut earlier = table.cut();
+
+        table.correct(Correction.update(Map.of("id", 12), Map.of("a", 100)));
+        table.correct(Correction.update(Map.of("id", 2), Map.of("a", 1000)));
+        table.correct(Correction.deletion(Map.of("id", 15)));
+        table.put(ROWS, 20, 22, id -> Map.of("a", 1, "b", 1));
+
+        assertThat(CATALOG.query(sums)).containsExactly(row(21L, 1119));
+        assertThat(CATALOG.engine().query(sums, CutSource.of(earlier)).toList()).containsExactly(row(20L, 20));
+        assertThat(CATALOG.query("SELECT sum(b)::int FROM t.recent")).containsExactly(row(21));
+        assertThat(CATALOG.query(sums)).containsExactly(row(21L, 1119));
     }
 
     private static List<List<@Nullable Object>> query(SqlEngine engine, String sql) {

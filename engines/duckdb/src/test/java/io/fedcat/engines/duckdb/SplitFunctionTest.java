@@ -7,6 +7,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.contract.Fixture;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,7 +39,8 @@ class SplitFunctionTest {
                 Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction();
                 Statement statement = duckDb.createStatement()) {
-            ReadAhead readers = new ReadAhead(stores, TableScan.of(table));
+            ReadAhead readers =
+                    new ReadAhead(new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table));
             builder.withName("splits")
                     .withProjectionPushdown()
                     .withFunction(new SplitFunction(readers, table, noSplits, 0, failure -> {}))
