@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final System.Logger LOG = System.getLogger(Follower.class.getName());
     private static final Duration INTEREST = Duration.ofMinutes(1);
+    /** A server has several runners, and most are used only now and then. */
+    private static final Duration HURRY = Duration.ofSeconds(5);
+
     private static final long LEAST_PAUSE_MS = 40;
     private static final long MOST_PAUSE_MS = 1000;
     private static final int MAX_FILES = 16_384;
@@ -66,7 +69,7 @@ final class Follower {
     }
 
     boolean hasEnded() {
-        return failed || isStale(queriedAt);
+        return failed || isOlder(queriedAt, INTEREST);
     }
 
     private void note(TableScan scan) {
@@ -78,10 +81,16 @@ final class Follower {
     private void follow(CutSource newest) {
         try {
             for (long pauseMs = LEAST_PAUSE_MS; !hasEnded(); ) {
-                Thread.sleep(pauseMs);
+                Thread.sleep(isOlder(queriedAt, HURRY) ? MOST_PAUSE_MS : pauseMs);
+                long began = System.nanoTime();
                 fetching.removeIf(CompletableFuture::isDone);
                 boolean changed = fetching.size() < MAX_ROUNDS_AT_ONCE && round(newest);
-                pauseMs = changed ? LEAST_PAUSE_MS : Math.min(MOST_PAUSE_MS, pauseMs + pauseMs / 8);
+                // On a machine that is overloaded, it must not add to the load.
+                pauseMs = changed
+                        ? Math.max(
+                                LEAST_PAUSE_MS,
+                                Duration.ofNanos(System.nanoTime() - began).toMillis())
+                        : Math.min(MOST_PAUSE_MS, pauseMs + pauseMs / 8);
             }
         } catch (RuntimeException | InterruptedException e) {
             // Whatever it is, a query will meet it too, and report it.
@@ -101,7 +110,7 @@ final class Follower {
             TableScan scan = TableScan.of(table)
                     .select(table.schema().columns().stream()
                             .filter(column -> columnsReadAt.containsKey(column.id())
-                                    && !isStale(columnsReadAt.getOrDefault(column.id(), 0L)))
+                                    && !isOlder(columnsReadAt.getOrDefault(column.id(), 0L), INTEREST))
                             .toList());
             fetchCached(scan);
             table.sources().stream()
@@ -171,7 +180,7 @@ final class Follower {
         }));
     }
 
-    private static boolean isStale(long nanoTime) {
-        return System.nanoTime() - nanoTime > INTEREST.toNanos();
+    private static boolean isOlder(long nanoTime, Duration age) {
+        return System.nanoTime() - nanoTime > age.toNanos();
     }
 }
