@@ -4,6 +4,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -69,11 +70,11 @@ public interface RowStore extends LaneStore {
     long firstPosition(int lane);
 
     /**
-     * The rows that the store has of a short range, without values and in any order. It checks nothing, and leaves out what is gone.
+     * The origins of the rows that the store has of a short range, in any order. It checks nothing, and leaves out what is gone.
      *
      * @param deletedToo whether to give the rows that only earlier revisions show too, until they are collected
      */
-    List<Row> origins(LaneRange range, boolean deletedToo);
+    List<OriginRun> origins(LaneRange range, boolean deletedToo);
 
     /**
      * {@linkplain #kept Keeps} a copy of a range in which there are rows that were handed off but not copied.

@@ -17,8 +17,8 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.FittingRows;
@@ -152,8 +152,8 @@ final class CopyCheck {
         Set<Integer> lanes = store.confirmedRevisions(retention.version()).keySet();
         long[] ends = new long[lanes.stream().mapToInt(lane -> lane + 1).max().orElse(0)];
         for (int lane : lanes) {
-            CopySearch.readWholeLane(store, lane, row -> {
-                ends[lane] = Math.max(ends[lane], row.position() + 1);
+            CopySearch.readWholeLane(store, lane, run -> {
+                ends[lane] = Math.max(ends[lane], run.position() + run.length());
                 return true;
             });
         }
@@ -371,14 +371,16 @@ final class CopyCheck {
                 .mapToObj(lane -> movedOf(source, lane, Math.max(known.get(lane), store.firstPosition(lane))))
                 .toList();
         Origins missing = new Origins();
-        moved.forEach(range -> forEachRow(store, range, row -> missing.add(row.origin())));
+        moved.forEach(range -> forEachRun(store, range, missing::add));
         search(table, source, missing, retention);
         for (LaneRange range : moved) {
             LongSummaryStatistics positions = new LongSummaryStatistics();
             if (!missing.isEmpty()) {
-                forEachRow(store, range, row -> {
-                    if (missing.remove(row.origin())) {
-                        positions.accept(row.position());
+                forEachRun(store, range, run -> {
+                    long shift = run.position() - run.first().position();
+                    for (LaneRange uncopied : missing.removeRun(run.first().source(), run.entered())) {
+                        positions.accept(uncopied.from() + shift);
+                        positions.accept(uncopied.to() - 1 + shift);
                     }
                 });
             }
@@ -389,7 +391,7 @@ final class CopyCheck {
         }
     }
 
-    private static void forEachRow(RowStore store, LaneRange range, Consumer<Row> action) {
+    private static void forEachRun(RowStore store, LaneRange range, Consumer<OriginRun> action) {
         for (long from = range.from(); from < range.to(); from += CopySearch.PAGE) {
             store.origins(range.onFrom(from).upTo(from + CopySearch.PAGE), false)
                     .forEach(action);

@@ -11,10 +11,11 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.ConfirmedRows;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class CopySearch {
     /** So many positions of a row store are held in memory at once. */
-    static final long PAGE = 10_000;
+    static final long PAGE = 50_000;
 
     private final Stores stores;
     private final Source from;
@@ -70,17 +71,17 @@ final class CopySearch {
     /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
     void searchFormer(RowStore store, long version) {
         for (int lane : store.confirmedRevisions(version).keySet()) {
-            readWholeLane(store, lane, row -> {
-                found(row.origin());
+            readWholeLane(store, lane, run -> {
+                found(run);
                 return !wanted.isEmpty();
             });
         }
     }
 
     /** Gives the origins of all that a lane has, with its deleted rows. */
-    static void readWholeLane(RowStore store, int lane, Predicate<Row> goesOnAfter) {
+    static void readWholeLane(RowStore store, int lane, Predicate<OriginRun> goesOnAfter) {
         for (long first = store.firstPosition(lane); first < Long.MAX_VALUE - PAGE; first += PAGE) {
-            List<Row> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
+            List<OriginRun> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
             if (rows.isEmpty() || !rows.stream().allMatch(goesOnAfter)) {
                 return;
             }
@@ -122,9 +123,9 @@ final class CopySearch {
 
     private long read(Table table, File file) {
         Projection none = Projection.of(table, file.source(), List.of());
-        try (RowReader rows = stores.files(table, file.source()).read(file.data(), none)) {
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                found(row.origin());
+        try (BatchReader rows = stores.files(table, file.source()).batches(file.data(), none)) {
+            for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+                OriginRun.allIn(batch).forEach(this::found);
             }
         }
         filesRead.add(file.data().path());
@@ -135,11 +136,22 @@ final class CopySearch {
     private long readLastPage(Deque<Unread> lanes) {
         Unread lane = lanes.removeFirst();
         LaneRange page = lane.range().onFrom(lane.range().to() - PAGE);
-        lane.store().origins(page, true).forEach(row -> found(row.origin()));
+        lane.store().origins(page, true).forEach(this::found);
         if (page.from() > lane.range().from()) {
             lanes.addLast(new Unread(lane.store(), lane.range().upTo(page.from())));
         }
         return page.length();
+    }
+
+    private void found(OriginRun run) {
+        LaneRange entered = run.entered();
+        if (formerNames.isEmpty()) {
+            wanted.removeRun(run.first().source(), entered);
+        } else {
+            for (long position = entered.from(); position < entered.to(); position++) {
+                found(new Origin(run.first().source(), entered.lane(), position));
+            }
+        }
     }
 
     private void found(Origin origin) {

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.turn.RowWriter;
@@ -18,7 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The live rows of a row store that have the keys of a batch of corrections. Each lane is asked once for all the keys. The first search
@@ -76,14 +79,8 @@ final class KeySearch {
         boolean readsAlike = table.schema().id() == next.table.schema().id()
                 && table.edits().equals(next.table.edits())
                 && source.lanes().count() == next.source.lanes().count();
-        next.found.addAll(writer.eachLane(next.allLanes(), lane -> {
-            LaneRange now = LaneRange.shownBy(next.source, lane);
-            return readsAlike && now.revision() == source.lanes().revisionOf(lane)
-                    ? found.get(lane).stream()
-                            .filter(row -> row.position() >= now.from())
-                            .toList()
-                    : next.lookUp(lane);
-        }));
+        next.found.addAll(writer.eachLane(
+                next.allLanes(), lane -> readsAlike ? next.lookUpSince(this, lane) : next.lookUp(lane)));
         return next;
     }
 
@@ -127,8 +124,34 @@ final class KeySearch {
         return IntStream.range(0, source.lanes().count()).boxed().toList();
     }
 
+    /** A row keeps its key, so only new rows, and those that were found and have changed, need another look. */
+    private List<Row> lookUpSince(KeySearch earlier, int lane) {
+        LaneRange now = LaneRange.shownBy(source, lane);
+        LaneRange seen = LaneRange.shownBy(earlier.source, lane);
+        List<Row> known = earlier.rowsIn(lane).stream()
+                .filter(row -> row.position() >= now.from())
+                .toList();
+        if (now.revision() == seen.revision()) {
+            return known;
+        }
+        Set<Long> changed;
+        try {
+            changed = Set.copyOf(store.differences(now, seen.revision()));
+        } catch (MissingDataException salvagedOrCollected) {
+            return lookUp(lane);
+        }
+        return known.stream().anyMatch(row -> changed.contains(row.position()))
+                ? lookUp(lane)
+                : Stream.concat(known.stream(), lookUp(now.onFrom(seen.to())).stream())
+                        .toList();
+    }
+
     private List<Row> lookUp(int lane) {
-        return store.findAll(LaneRange.shownBy(source, lane), keyColumns, keys).stream()
+        return lookUp(LaneRange.shownBy(source, lane));
+    }
+
+    private List<Row> lookUp(LaneRange range) {
+        return store.findAll(range, keyColumns, keys).stream()
                 .filter(row -> !dead.contains(row.origin()))
                 .toList();
     }

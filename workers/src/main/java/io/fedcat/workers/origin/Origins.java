@@ -2,6 +2,7 @@ package io.fedcat.workers.origin;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
@@ -60,6 +61,44 @@ public final class Origins {
             runs.remove(lane);
         }
         return true;
+    }
+
+    /** Removes the positions of a range, and returns those that were there, in order. */
+    public List<LaneRange> removeRun(String source, LaneRange range) {
+        Lane lane = new Lane(source, range.lane());
+        NavigableMap<Long, Long> ends = runs.get(lane);
+        List<LaneRange> removed = new ArrayList<>();
+        if (ends == null) {
+            return removed;
+        }
+        Long below = ends.floorKey(range.from());
+        new TreeMap<>(ends.subMap(below == null ? range.from() : below, range.to())).forEach((from, to) -> {
+            LaneRange common =
+                    LaneRange.of(range.lane(), from, to).onFrom(range.from()).upTo(range.to());
+            if (common.length() > 0) {
+                removed.add(common);
+                ends.remove(from);
+                if (from < common.from()) {
+                    ends.put(from, common.from());
+                }
+                if (common.to() < to) {
+                    ends.put(common.to(), to);
+                }
+            }
+        });
+        if (ends.isEmpty()) {
+            runs.remove(lane);
+        }
+        return removed;
+    }
+
+    public void add(OriginRun run) {
+        if (run.length() == 1) {
+            add(run.first());
+        } else {
+            removeRun(run.first().source(), run.entered());
+            addRun(run.first().source(), run.entered());
+        }
     }
 
     public boolean contains(Origin origin) {

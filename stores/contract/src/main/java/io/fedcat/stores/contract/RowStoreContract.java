@@ -19,15 +19,19 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -692,6 +696,98 @@ public abstract class RowStoreContract extends StoreContract {
             }
             more.forEach(range -> assertMissing(() -> together.apply(range).next()));
         }
+    }
+
+    @Test
+    void aKeyOfAnyLengthIsKeptAndFoundBesideTheEarlierOnes() {
+        Fixture keyed = events.addKey(3, "name", "string").addKey(4, "tag", "binary");
+        Random random = new Random(1);
+        List<Row> rows = IntStream.of(1, 5000, 9000)
+                .mapToObj(length -> {
+                    byte[] tag = new byte[length];
+                    random.nextBytes(tag);
+                    String name = "\0é" + Base64.getEncoder().encodeToString(tag);
+                    return Row.of(new Origin("log", 0, length), length / 4000, 7L, "note", name, ByteBuffer.wrap(tag));
+                })
+                .toList();
+        for (int base = 0; base < 3; base++) {
+            open(keyed).stage(new Revision(base + 1, 0, base, base, List.of(rows.get(base)), List.of()), keyed.all());
+        }
+
+        for (Row row : rows) {
+            assertThat(open(keyed).find(range(0, 3, 3), keyed.all(), Arrays.asList(7L, row.get(2), row.get(3))))
+                    .containsExactly(row);
+        }
+    }
+
+    @Test
+    void originsComeInRunsThatSkipADeletedRowUnlessItIsAskedFor() {
+        List<Row> rows = LongStream.range(0, 9)
+                .mapToObj(position ->
+                        Row.of(new Origin("log", position / 3 == 1 ? 1 : 0, 50 + position), position, position, ""))
+                .toList();
+        stage(1, 0, 0, rows.subList(0, 6));
+        stage(2, 6, 1, rows.subList(5, 9), 1L);
+
+        assertThat(store.origins(range(2, 6, 2), false))
+                .containsExactlyInAnyOrder(
+                        new OriginRun(rows.get(2).origin(), 2, 1),
+                        new OriginRun(rows.get(3).origin(), 3, 3));
+        for (boolean deletedToo : List.of(false, true)) {
+            assertThat(store.origins(range(0, 9, 2), deletedToo).stream()
+                            .flatMap(run -> LongStream.range(0, run.length())
+                                    .mapToObj(i -> run.first().position() + i)))
+                    .containsExactlyInAnyOrderElementsOf(LongStream.range(50, 59)
+                            .filter(origin -> deletedToo || origin != 51)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    /** A store may keep such stagings apart from the small ones. */
+    @Test
+    void largeStagingsAreErasedCorrectedFoundWidenedAndCollectedLikeSmallOnes() {
+        append(1, 0, 0, rows(0, 20_000, "first"));
+        append(2, 20_000, 1, rows(20_000, 40_000, "abandoned"));
+        append(3, 20_000, 1, rows(20_000, 40_000, "second"));
+        stage(4, 40_000, 3, rows(39_999, 40_001, "abandoned"), 19_999L);
+        stage(5, 40_000, 3, rows(20_001, 20_002, "corrected"), 20_000L);
+        Fixture narrow = events.add(3, "weight", "long").drop("note");
+        open(narrow).stage(new Revision(6, 0, 40_000, 5, List.of(), List.of()), narrow.all());
+        List<Row> expected = Stream.of(
+                        rows(0, 20_000, "first"), rows(20_001, 20_002, "corrected"), rows(20_002, 40_000, "second"))
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(read(0, 40_000, 5).equals(expected)).isTrue();
+        assertThat(store.count(range(0, 40_000, 5))).isEqualTo(39_999);
+        assertThat(store.differences(range(0, 40_000, 5), 3)).containsExactly(20_000L, 20_001L);
+        assertThat(store.findAll(
+                        range(0, 40_000, 5), events.all(), List.of(List.of(107L), List.of(20_100L), List.of(20_101L))))
+                .containsExactly(row(7, "first"), row(20_001, "corrected"));
+
+        assertThat(store.collect(narrow.retaining(LaneVector.of(20_002), LaneVector.of(6))))
+                .isPositive();
+        assertThat(store.origins(range(0, 20_002, 6), true)).isEmpty();
+        assertThat(store.read(range(20_002, 40_000, 6), narrow.all()).toList())
+                .hasSize(19_998)
+                .startsWith(row(20_002, "").with(Arrays.asList(20_102L, null)));
+    }
+
+    private void append(long token, long end, long base, List<Row> rows) {
+        store.stage(appending(token, end, base, rows, events, FormatLevel.NEWEST), events.all());
+    }
+
+    /** A revision of lane 0 that has these rows as batches. */
+    public static Revision appending(
+            long token, long end, long base, List<Row> rows, Fixture table, FormatLevel level) {
+        List<Batch> batches = new ArrayList<>();
+        try (BatchReader reader = BatchReader.of(table.all(), RowReader.of(rows))) {
+            for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+                batches.add(batch);
+            }
+        }
+        return new Revision(token, 0, end, base, List.of(), List.of(), List.of(), batches, level);
     }
 
     /** PostgreSQL has room for neither of these rows, and not for so many columns. */

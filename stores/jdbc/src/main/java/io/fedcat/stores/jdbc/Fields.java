@@ -3,6 +3,7 @@ package io.fedcat.stores.jdbc;
 import io.fedcat.model.table.Field;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.row.Projection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The SQL columns that a lane has for the table's fields. One is added by the first writer that needs it, and reads as
@@ -37,6 +39,8 @@ final class Fields {
     private enum State {
         PLAIN,
         INDEXED,
+        /** It is in the key's index, which has a {@link KeyDigest} in place of each text or binary value. */
+        DIGESTED,
         /** It has no SQL column, and all its values are {@linkplain RowCodec packed}. */
         PACKED,
         DROPPED
@@ -90,7 +94,28 @@ final class Fields {
         return !is(field.name(), State.PACKED);
     }
 
-    /** The SQL for a field's value that the key's index is on. */
+    /** Whether the key's index has {@linkplain KeyDigest digests}. */
+    boolean digestsKeys() {
+        return !named(State.DIGESTED).isEmpty();
+    }
+
+    /** The expressions of the key's index. */
+    List<String> indexedBy(Projection columns) {
+        return indexedBy(columns, digestsKeys());
+    }
+
+    private List<String> indexedBy(Projection columns, boolean digested) {
+        return IntStream.range(0, columns.size())
+                .filter(i -> columns.columns().get(i).key()
+                        && !is(columns.fields().get(i).name(), State.DROPPED))
+                .mapToObj(i -> {
+                    String value = keyExpression(columns.fields().get(i));
+                    return digested && KeyDigest.covers(Kind.of(columns.types().get(i))) ? KeyDigest.of(value) : value;
+                })
+                .toList();
+    }
+
+    /** The SQL for the value of a key's field. */
     String keyExpression(Field field) {
         if (!hasColumn(field)) {
             throw new StoreException("expected the key's field '%s' to have a SQL column; found none. Remap the column"
@@ -103,10 +128,10 @@ final class Fields {
      * Gives every column a place, and the key an index.
      *
      * @param mayPack whether the catalog's level allows fields without a SQL column
+     * @param longKeys whether the index must take keys of any length from now on
      */
-    void provideFor(Projection columns, boolean mayPack) throws SQLException {
+    void provideFor(Projection columns, boolean mayPack, boolean longKeys) throws SQLException {
         List<String> key = new ArrayList<>();
-        List<String> indexed = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             String name = columns.fields().get(i).name();
             String definition =
@@ -127,14 +152,15 @@ final class Fields {
             }
             if (columns.columns().get(i).key() && !is(name, State.DROPPED)) {
                 key.add(name);
-                indexed.add(keyExpression(columns.fields().get(i)));
             }
         }
-        if (!key.isEmpty() && !Set.copyOf(key).equals(named(State.INDEXED))) {
+        State indexed = longKeys || digestsKeys() ? State.DIGESTED : State.INDEXED;
+        if (!key.isEmpty() && !Set.copyOf(key).equals(named(indexed))) {
             dropIndex();
-            sql.execute("CREATE INDEX by_key ON versions (%s)".formatted(String.join(", ", indexed)));
+            sql.execute("CREATE INDEX by_key ON versions (%s)"
+                    .formatted(String.join(", ", indexedBy(columns, indexed == State.DIGESTED))));
             for (String name : key) {
-                set(name, State.INDEXED);
+                set(name, indexed);
             }
         }
     }
@@ -147,7 +173,7 @@ final class Fields {
     }
 
     void drop(String name) throws SQLException {
-        if (is(name, State.INDEXED)) {
+        if (is(name, State.INDEXED) || is(name, State.DIGESTED)) {
             dropIndex();
         }
         if (!is(name, State.PACKED)) {
@@ -190,8 +216,10 @@ final class Fields {
 
     private void dropIndex() throws SQLException {
         sql.execute("DROP INDEX IF EXISTS by_key");
-        for (String name : named(State.INDEXED)) {
-            set(name, State.PLAIN);
+        for (State indexed : List.of(State.INDEXED, State.DIGESTED)) {
+            for (String name : named(indexed)) {
+                set(name, State.PLAIN);
+            }
         }
     }
 

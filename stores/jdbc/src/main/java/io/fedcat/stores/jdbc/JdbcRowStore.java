@@ -20,6 +20,7 @@ import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -167,7 +168,7 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public List<Row> origins(LaneRange range, boolean deletedToo) {
+    public List<OriginRun> origins(LaneRange range, boolean deletedToo) {
         return read(range, versions -> versions.origins(range, deletedToo));
     }
 

@@ -1,60 +1,121 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Projection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range in many short transactions, so that a slow query holds nothing in the database. A committed revision
  * never changes, and each page checks that it is still there.
  */
-final class PagedReader implements BatchReader.Filler {
+final class PagedReader implements BatchReader {
     static final int PAGE_POSITIONS = 2048;
 
-    /** Pages grow up to this while their rows are short, since each costs a transaction. */
-    private static final int LONGEST_PAGE = 16_384;
+    /** A long range is read in pages of this length, several at a time. */
+    private static final int LONG_PAGE = 6144;
 
     /** The rows below {@code end}, which is past the start of the range that was asked for, but may be short of its end. */
     record Page(List<StoredRow> rows, long end) {}
 
+    private record Fitted(List<Batch> batches, long end) {}
+
     private final Projection columns;
     private final Function<LaneRange, Page> pages;
+    private final ReadAhead<Fitted> ahead = new ReadAhead<>();
+    private final Queue<Batch> batches = new ArrayDeque<>();
 
     private LaneRange rest;
-    private List<StoredRow> page = List.of();
-    private int index;
-    private long pagePositions = PAGE_POSITIONS;
+    private long pagePositions;
+
+    /** Where the pages that are being read ahead end. */
+    private long askedUpTo;
 
     private PagedReader(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
         this.rest = range;
         this.columns = columns;
         this.pages = pages;
+        this.pagePositions = range.length() > 2 * LONG_PAGE && fitsAPage(columns) ? LONG_PAGE : PAGE_POSITIONS;
     }
 
     static BatchReader of(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
-        return BatchReader.of(columns.types(), range.length(), new PagedReader(range, columns, pages));
+        return new PagedReader(range, columns, pages);
     }
 
     @Override
-    public boolean addNext(Batch.Builder batch) {
-        while (index == page.size()) {
-            if (rest.length() <= 0) {
-                return false;
+    public @Nullable Batch next() {
+        while (batches.isEmpty() && rest.length() > 0) {
+            LaneRange page =
+                    rest.upTo(ahead.firstAfter(rest.from()).orElse(rest.to())).upTo(rest.from() + pagePositions);
+            if (pagePositions == LONG_PAGE) {
+                askAfter(page.to());
             }
-            Page next = pages.apply(rest.upTo(rest.from() + pagePositions));
-            pagePositions = Math.min(2 * (next.end() - rest.from()), LONGEST_PAGE);
-            page = next.rows();
-            index = 0;
+            // It moves on only once the page is here, so that asking again never skips a row.
+            Fitted next = ahead.take(page.from()).orElseGet(() -> read(page));
+            batches.addAll(next.batches());
+            long got = next.end() - rest.from();
+            pagePositions = Math.min(LONG_PAGE, next.end() < page.to() ? got : Math.max(pagePositions, 2 * got));
             rest = rest.onFrom(next.end());
         }
-        // Converted before moving on, so that a row that does not fit cannot be skipped by asking again.
-        batch.add(page.get(index).toRow(rest.lane(), columns));
-        if (++index == page.size()) {
-            batch.finish();
+        if (rest.length() <= 0) {
+            ahead.close();
         }
-        return true;
+        return batches.poll();
+    }
+
+    @Override
+    public void close() {
+        ahead.close();
+    }
+
+    private void askAfter(long position) {
+        for (askedUpTo = Math.max(askedUpTo, position); askedUpTo < rest.to(); askedUpTo += LONG_PAGE) {
+            LaneRange page = rest.onFrom(askedUpTo).upTo(askedUpTo + LONG_PAGE);
+            if (!ahead.tryStart(page.from(), () -> read(page))) {
+                return;
+            }
+        }
+    }
+
+    /** It ends before a row that does not fit its columns, and fails if that is the first. */
+    private Fitted read(LaneRange range) {
+        Page page = pages.apply(range);
+        List<Batch> fitted = new ArrayList<>();
+        for (int first = 0; first < page.rows().size(); ) {
+            List<StoredRow> rows = page.rows()
+                    .subList(first, Math.min(first + Batch.MAX_ROWS, page.rows().size()));
+            Batch.Builder batch = Batch.Builder.of(columns.types(), rows.size(), Long.MAX_VALUE);
+            for (StoredRow row : rows) {
+                try {
+                    batch.add(row.toRow(range.lane(), columns));
+                } catch (StoreException e) {
+                    if (first + batch.row() == 0) {
+                        throw e;
+                    }
+                    if (batch.row() > 0) {
+                        fitted.add(batch.build());
+                    }
+                    return new Fitted(fitted, row.position());
+                }
+            }
+            fitted.add(batch.build());
+            first += rows.size();
+        }
+        return new Fitted(fitted, page.end());
+    }
+
+    /** Whether a long page could, were its values short. */
+    private static boolean fitsAPage(Projection columns) {
+        return LONG_PAGE * HeapSize.ofRow(Collections.nCopies(columns.size(), null)) <= BatchMemory.BATCH_BYTES;
     }
 }

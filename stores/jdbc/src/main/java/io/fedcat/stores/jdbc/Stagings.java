@@ -9,6 +9,7 @@ import io.fedcat.stores.RowStore.LastWrite;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.LaneState.Held;
 import io.fedcat.stores.jdbc.RowCodec.Version;
+import io.fedcat.stores.jdbc.sql.Parts;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -41,7 +42,10 @@ final class Stagings {
         this.kept = new KeptVersions(sql, state);
     }
 
-    /** @param carefully whether to insert each large row on its own, which is slow, but names one that is too large */
+    /**
+     * @param carefully after a row was too large. Keys are then indexed by their digests, if the level allows it, and each large row
+     *     is inserted on its own, which is slow, but names one that is still too large.
+     */
     void stage(Revision next, long attempt, Projection columns, boolean carefully) throws SQLException {
         boolean afterRepair = state.attempt() <= LaneState.REPAIR;
         state.requireNotSucceeded(next.token());
@@ -53,7 +57,7 @@ final class Stagings {
         state.admit(next.token(), attempt, next.base(), columns.schemaId());
         state.requireRevision(next.base());
         boolean mayPack = next.level().has(FormatLevel.LEVEL_12);
-        prepare(columns, mayPack);
+        prepare(columns, mayPack, mayPack && carefully);
         eraseAfter(next.base(), next.end(), afterRepair);
 
         long revision = next.number();
@@ -71,16 +75,22 @@ final class Stagings {
                 out.addDeleted(position);
             }
         }
-        for (Batch batch : next.appended()) {
-            for (int row = 0; row < batch.size(); row++) {
-                adder.add(batch, row, appendedAt++);
-            }
+        boolean partMayHaveChanged = false;
+        Optional<Parts> parts = sql.parts().filter(any -> mayPack && !carefully);
+        Optional<String> part = parts.isPresent() ? parts.get().add(appendedAt, newEnd) : Optional.empty();
+        if (parts.isPresent() && part.isPresent()) {
+            RowEncoder own = new RowEncoder(sql, part.get(), state.fields(), columns, revision, mayPack);
+            addBatches(next, own::add);
+            partMayHaveChanged = own.finish();
+            parts.get().index(part.get(), state.fields().indexedBy(columns));
+        } else {
+            addBatches(next, adder);
         }
         for (long position : next.deleted()) {
             out.addDeleted(position);
         }
         addUpdated(next, columns, adder);
-        boolean mayHaveChanged = out.finish();
+        boolean mayHaveChanged = out.finish() || partMayHaveChanged;
         if (newEnd > next.end()) {
             sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", newEnd, next.end(), System.currentTimeMillis());
         }
@@ -116,7 +126,7 @@ final class Stagings {
         state.admit(token, attempt, collected ? state.keptRevision() : shown.revision(), columns.schemaId());
         state.writeFrom(shown.from());
         boolean mayPack = level.has(FormatLevel.LEVEL_12);
-        prepare(columns, mayPack);
+        prepare(columns, mayPack, false);
         eraseAfter(survivor.revision(), end, true);
 
         long revision = LaneBounds.revisionAfter(shown.revision(), token);
@@ -250,8 +260,8 @@ final class Stagings {
         state.settle(revision);
     }
 
-    private void prepare(Projection columns, boolean mayPack) throws SQLException {
-        state.fields().provideFor(columns, mayPack);
+    private void prepare(Projection columns, boolean mayPack, boolean longKeys) throws SQLException {
+        state.fields().provideFor(columns, mayPack, longKeys);
         // Asking for a field that was collected fails.
         columns.fields().forEach(state.fields()::expression);
         Set<String> names = new HashSet<>(RowCodec.HEAD);
@@ -263,6 +273,10 @@ final class Stagings {
 
     /** Erases what was staged after a revision at which the lane ended at {@code end}. */
     private void eraseAfter(long revision, long end, boolean scanAll) throws SQLException {
+        Optional<Parts> parts = sql.parts();
+        if (parts.isPresent()) {
+            parts.get().dropFrom(end);
+        }
         sql.execute("DELETE FROM versions WHERE fedcat_position >= ?", end);
         sql.execute("DELETE FROM arrivals WHERE end_position > ?", end);
         Corrections.undoAfter(sql, revision);
@@ -289,6 +303,15 @@ final class Stagings {
                     .iterator();
             addRows(after, next.lane(), columns, adder);
             done += before.size();
+        }
+    }
+
+    private static void addBatches(Revision next, Adder adder) throws SQLException {
+        long position = next.firstAppended();
+        for (Batch batch : next.appended()) {
+            for (int row = 0; row < batch.size(); row++) {
+                adder.add(batch, row, position++);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.fedcat.stores.jdbc;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
+import io.fedcat.stores.jdbc.sql.Parts;
 import io.fedcat.stores.jdbc.sql.RowSink;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,10 @@ final class Transaction {
         return dialect;
     }
 
+    Optional<Parts> parts() {
+        return dialect.parts(connection);
+    }
+
     RowSink sink(String table, List<String> quotedColumns, List<Kind> kinds) throws SQLException {
         return dialect.bulk(connection, table, quotedColumns, kinds)
                 .orElseGet(() -> new Insertion(this, table, quotedColumns));
@@ -60,10 +67,17 @@ final class Transaction {
                 .toList();
     }
 
+    /** The bounds only let the database pass over {@link Parts}. */
     List<Condition> atPositions(List<Long> positions) {
+        LongSummaryStatistics all =
+                positions.stream().mapToLong(Long::longValue).summaryStatistics();
+        Condition bounds = Condition.of("fedcat_position + 0 BETWEEN ? AND ?", all.getMin(), all.getMax());
         return among(
-                List.of("fedcat_position"),
-                positions.stream().map(List::<Object>of).toList());
+                        List.of("fedcat_position"),
+                        positions.stream().map(List::<Object>of).toList())
+                .stream()
+                .map(bounds::and)
+                .toList();
     }
 
     /** Returns how many rows it changed. */

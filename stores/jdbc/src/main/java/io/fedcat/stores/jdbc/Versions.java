@@ -7,11 +7,13 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.jdbc.sql.Condition;
+import io.fedcat.stores.jdbc.sql.Parts;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -80,15 +82,31 @@ final class Versions {
     }
 
     /** See {@link io.fedcat.stores.RowStore#origins}. */
-    List<Row> origins(LaneRange range, boolean deletedToo) throws SQLException {
+    List<OriginRun> origins(LaneRange range, boolean deletedToo) throws SQLException {
+        String origin = "fedcat_origin_source, fedcat_origin_lane";
+        String rows = " FROM versions WHERE fedcat_origin_source IS NOT NULL AND " + VISIBLE;
+        List<Optional<OriginRun>> groups = sql.query(
+                row -> Optional.of(runOf(row, row.getLong(5))).filter(run -> run.length() > 0),
+                "SELECT " + origin + ", min(fedcat_origin_position), min(fedcat_position),"
+                        + " CASE WHEN max(fedcat_position) - min(fedcat_position) + 1 = count(*) THEN count(*) ELSE 0 END"
+                        + rows + " GROUP BY " + origin + ", fedcat_position - fedcat_origin_position",
+                boundsOf(range));
+        List<OriginRun> runs = groups.stream().flatMap(Optional::stream).toList();
+        if (runs.stream().mapToLong(OriginRun::length).sum() == range.length()) {
+            return runs;
+        }
+        // Some rows are deleted or gone.
         return sql.query(
-                row -> Row.of(new Origin(row.getString(1), row.getInt(2), row.getLong(3)), row.getLong(4)),
-                "SELECT fedcat_origin_source, fedcat_origin_lane, fedcat_origin_position, fedcat_position FROM versions"
-                        + " WHERE fedcat_origin_source IS NOT NULL AND " + VISIBLE,
+                row -> runOf(row, 1),
+                "SELECT DISTINCT " + origin + ", fedcat_origin_position, fedcat_position" + rows,
                 range.from(),
                 range.to(),
                 range.revision(),
                 deletedToo ? 0 : range.revision());
+    }
+
+    private static OriginRun runOf(ResultSet row, long length) throws SQLException {
+        return new OriginRun(new Origin(row.getString(1), row.getInt(2), row.getLong(3)), row.getLong(4), length);
     }
 
     /** The first rows of a short range, as many as fit a page. It ends before a damaged row, and fails if that is the first. */
@@ -244,8 +262,9 @@ final class Versions {
         state.requireRange(range);
         RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
         List<Version> versions = new ArrayList<>();
+        List<String> values = key.stream().map(state.fields()::keyExpression).toList();
         for (Condition some :
-                sql.among(key.stream().map(state.fields()::keyExpression).toList(), wanted)) {
+                state.fields().digestsKeys() ? KeyDigest.among(sql, values, wanted) : sql.among(values, wanted)) {
             Condition visible = some.and(Condition.of(VISIBLE_OF_THOSE, boundsOf(range)));
             versions.addAll(sql.query(codec::decode, select(codec, visible.sql()), visible.values()));
         }
@@ -284,15 +303,17 @@ final class Versions {
         long earlier = Math.min(range.revision(), otherRevision);
         long later = Math.max(range.revision(), otherRevision);
         state.requireNoSalvage(earlier, later);
-        // The positions are tested here, so that the database has no index to choose but that of superseded versions.
+        // The sums leave the database no index to choose but that of superseded versions.
         return sql
                 .query(
                         row -> row.getLong(1),
-                        "SELECT fedcat_position FROM versions WHERE fedcat_until > ? AND fedcat_until <= ?",
+                        "SELECT fedcat_position FROM versions WHERE fedcat_until > ? AND fedcat_until <= ?"
+                                + " AND fedcat_position + 0 >= ? AND fedcat_position + 0 < ?",
                         earlier,
-                        later)
+                        later,
+                        range.from(),
+                        range.to())
                 .stream()
-                .filter(position -> position >= range.from() && position < range.to())
                 .distinct()
                 .sorted()
                 .toList();
@@ -397,8 +418,14 @@ final class Versions {
             return 0;
         }
         state.keepFrom(kept.start(), kept.revision());
-        long deleted = sql.execute("DELETE FROM versions WHERE fedcat_position < ?", kept.start());
-        deleted += sql.execute("DELETE FROM versions WHERE fedcat_until <= ?", kept.revision());
+        long deleted = sql.execute(
+                "DELETE FROM versions WHERE fedcat_until <= ? AND fedcat_position + 0 >= ?",
+                kept.revision(),
+                kept.start());
+        Optional<Parts> parts = sql.parts();
+        deleted += parts.isPresent()
+                ? parts.get().deleteBelow(kept.start())
+                : sql.execute("DELETE FROM versions WHERE fedcat_position < ?", kept.start());
         sql.execute("DELETE FROM arrivals WHERE end_position <= ?", kept.start());
         for (String name : state.fields().unused(kept.fields())) {
             state.fields().drop(name);
@@ -452,9 +479,10 @@ final class Versions {
                 .collect(Collectors.joining(" + "));
         long bytes = HeapSize.ofRow(Collections.nCopies(columns.size(), null));
         if (!lengths.isEmpty()) {
+            // The count keeps the planner from looking for an index of the lengths, which took longer than the query.
             bytes += sql.query(
                             row -> row.getLong(1),
-                            "SELECT max(%s) FROM versions WHERE %s".formatted(lengths, condition),
+                            "SELECT max(%s), count(*) FROM versions WHERE %s".formatted(lengths, condition),
                             parameters)
                     .get(0);
         }

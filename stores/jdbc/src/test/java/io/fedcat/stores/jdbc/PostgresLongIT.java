@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.sun.management.ThreadMXBean;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -106,7 +107,52 @@ class PostgresLongIT extends SqlStoreContract {
     }
 
     @Test
-    void namesTheRowWhoseKeyIsTooLong() {
+    void aLargeStagingGetsAPartFromLevel12OnUnlessASubscriberWouldLackIt() {
+        String parts = "SELECT string_agg(inhrelid::regclass::text, ' ') FROM pg_inherits";
+        List<FormatLevel> levels = List.of(FormatLevel.LEVEL_11, FormatLevel.LEVEL_12, FormatLevel.LEVEL_12);
+        for (int base = 0; base < 3; base++) {
+            if (base == 2) {
+                Psql.run(server, database, "CREATE PUBLICATION changes FOR ALL TABLES");
+            }
+            long end = 20_000L * base;
+            open().stage(
+                            appending(base + 1, end, base, rows(end, end + 20_000, ""), events, levels.get(base)),
+                            events.all());
+        }
+
+        assertThat(Psql.run(server, database, parts))
+                .endsWith(".versions_20000_40000")
+                .doesNotContain(" ");
+        open().stage(new Revision(4, 0, 60_000, 3, List.of(), List.of(30_000L)), events.all());
+        open().collect(events.retaining(LaneVector.of(40_000), LaneVector.of(4)));
+        assertThat(Psql.run(server, database, "SELECT count(*) FROM pg_inherits"))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void aPartThatAnotherProgramDroppedFailsItsReadersAndIsGivenUpByASalvage() {
+        LaneRange shown = new LaneRange(0, 0, 40_000, 2);
+        for (int base = 0; base < 2; base++) {
+            long end = 20_000L * base;
+            open().stage(
+                            appending(base + 1, end, base, rows(end, end + 20_000, ""), events, FormatLevel.NEWEST),
+                            events.all());
+        }
+        tamper("DROP TABLE versions_20000_40000");
+
+        try (RowReader rows = open().read(shown, events.all())) {
+            for (long position = 0; position < 20_000; position++) {
+                assertThat(rows.next()).extracting(Row::position).isEqualTo(position);
+            }
+            assertThatThrownBy(rows::next).hasMessageContaining("position 20000 is missing");
+            assertThatThrownBy(rows::next).hasMessageContaining("position 20000 is missing");
+        }
+        assertThatThrownBy(() -> open().requireHeld(shown)).hasMessageContaining("is damaged");
+        assertThat(open().salvage(3, shown, false, events.all())).isEqualTo(20_000);
+    }
+
+    @Test
+    void namesTheRowWhoseKeyIsTooLongForLevel11() {
         Fixture named = events.change("id", "id", "string");
         String key =
                 Stream.generate(() -> UUID.randomUUID().toString()).limit(150).collect(Collectors.joining());
@@ -116,7 +162,7 @@ class PostgresLongIT extends SqlStoreContract {
                 Row.of(new Origin("log", 0, 2), 2, key, ""));
 
         assertThatExceptionOfType(MisfitException.class)
-                .isThrownBy(() -> open().stage(new Revision(1, 0, 0, 0, rows, List.of()), named.all()))
+                .isThrownBy(() -> open().stage(appending(1, 0, 0, rows, named, FormatLevel.LEVEL_11), named.all()))
                 .matches(misfit -> misfit.position() == 2)
                 .withMessageNotContaining(key);
         open().stage(new Revision(2, 0, 0, 0, rows.subList(0, 2), List.of()), named.all());

@@ -60,7 +60,10 @@ final class BinaryCopy implements RowSink {
                 }
             }
         }
-        String statement = "COPY %s (%s) FROM STDIN (FORMAT binary)".formatted(table, String.join(", ", columns));
+        // Frozen rows spare their first reader writing each page again. No revision that an older snapshot knows shows
+        // them.
+        String statement = "COPY %s (%s) FROM STDIN (FORMAT binary, FREEZE %s)"
+                .formatted(table, String.join(", ", columns), !table.equals("versions"));
         return IntStream.range(0, columns.size())
                         .allMatch(i -> types.getOrDefault(columns.get(i), 0L) == typeOf(kinds.get(i)))
                 ? Optional.of(new BinaryCopy(connection, statement, kinds))

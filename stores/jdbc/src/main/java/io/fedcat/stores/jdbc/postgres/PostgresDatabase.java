@@ -156,7 +156,9 @@ public final class PostgresDatabase implements Database {
             if (!exists(connection, schema) || !mayGo.apply(connection)) {
                 return 0L;
             }
-            long size = number(connection, "SELECT pg_total_relation_size(to_regclass('versions'))");
+            long size = number(connection, """
+                    SELECT sum(pg_total_relation_size(oid))::bigint FROM pg_class WHERE oid = to_regclass('versions')
+                        OR oid IN (SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('versions'))""");
             Sessions.execute(connection, "DROP SCHEMA \"" + schema + "\" CASCADE");
             return size;
         });

@@ -5,6 +5,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
+import io.fedcat.stores.jdbc.sql.Parts;
 import io.fedcat.stores.jdbc.sql.RowSink;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -77,6 +78,11 @@ public final class PostgresDialect implements Dialect {
                 (arrays.size() == 1 ? "%s = ANY (%s)" : "(%s) IN (SELECT * FROM unnest(%s))")
                         .formatted(String.join(", ", expressions), String.join(", ", arrays)),
                 parameters);
+    }
+
+    @Override
+    public Optional<Parts> parts(Connection connection) {
+        return Optional.of(new InheritedParts(connection));
     }
 
     @Override

@@ -43,8 +43,8 @@ final class Sessions implements AutoCloseable {
 
     private static final String OUTCOME_UNKNOWN = "40003";
     private static final String LOCK_TIMEOUT = "55P03";
-    /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
-    private static final String PASSING = "08...|25P03|40...|53300|55P03|57P0.";
+    /** A lost connection, a deadlock, too many locks or connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
+    private static final String PASSING = "08...|25P03|40...|53[23]00|55P03|57P0.";
 
     /**
      * Sets everything that a transaction depends on, whatever the server, the database or the role has. Nothing is left to
@@ -57,7 +57,8 @@ final class Sessions implements AutoCloseable {
             SET LOCAL search_path = "%1$s", pg_temp; SET LOCAL application_name = '%1$s';
             SET LOCAL synchronous_commit = on; SET LOCAL row_security = off; SET LOCAL client_min_messages = warning;
             SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8';
-            SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0""";
+            SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL enable_sort = off;
+            SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0""";
 
     private static final String EVICT = """
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -219,6 +220,8 @@ final class Sessions implements AutoCloseable {
         driver.setPrepareThreshold(0);
         // The other modes put values into the text of a statement, where the session's settings decide what they mean.
         driver.setPreferQueryMode(PreferQueryMode.EXTENDED);
+        // A result that is fetched in parts leaves a cursor open, beside which no rows can be frozen.
+        driver.setDefaultRowFetchSize(0);
         // A transaction cannot choose its isolation level after a savepoint.
         driver.setAutosave(AutoSave.NEVER);
         return driver;

@@ -26,8 +26,9 @@ record WriteChecks(boolean durableWithoutFsync) {
     private static final String QUERY = """
             SELECT current_setting('server_encoding'), current_setting('fsync'), (
                 SELECT min(relnamespace::regnamespace || '.' || relname) FROM pg_class
-                WHERE relpersistence <> 'p' AND oid IN (
-                    to_regclass('versions'), to_regclass('revisions'), to_regclass('lane'), to_regclass('fields'))), EXISTS (
+                WHERE relpersistence <> 'p' AND oid = ANY (
+                    ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('versions'))
+                    || ARRAY[to_regclass('versions'), to_regclass('revisions'), to_regclass('lane'), to_regclass('fields')]::oid[])), EXISTS (
                 SELECT FROM pg_class WHERE oid = to_regclass('lane') AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE'))""";
 
     void require(Connection connection) throws SQLException {

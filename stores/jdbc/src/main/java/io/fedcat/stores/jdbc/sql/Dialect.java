@@ -36,7 +36,16 @@ public interface Dialect {
     /** Tests whether some expressions have one of these lists of values, in a way that uses their index whatever the statistics say. */
     Condition among(List<String> expressions, List<List<Object>> values);
 
-    /** A quicker way than {@code INSERT} to add rows to a table, if there is one. */
+    /** The lane's parts, if the database can have any. */
+    default Optional<Parts> parts(Connection connection) {
+        return Optional.empty();
+    }
+
+    /**
+     * A quicker way than {@code INSERT} to add rows to a table, if there is one.
+     *
+     * @param table {@code versions}, or a part that this transaction has added
+     */
     default Optional<RowSink> bulk(Connection connection, String table, List<String> quotedColumns, List<Kind> kinds)
             throws SQLException {
         return Optional.empty();
