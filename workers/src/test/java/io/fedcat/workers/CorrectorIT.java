@@ -27,6 +27,7 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.RowWriter;
@@ -122,6 +123,34 @@ class CorrectorIT extends OnOneTable {
         assertThat(shipments.correct(setStatus(3, "lost"), steps)).isTrue();
 
         assertThat(steps.of(Step.CLAIMED)).hasSizeBetween(2, 20);
+        shipments.assertExact();
+    }
+
+    /** The two lanes are never free at once: the second is let go only once the ingest holds the first. */
+    @Test
+    void anIngestGathersItsLanesBesideBusyWriters() {
+        Turn busy = Turn.await(shipments.context("busy"), ROWS, ClaimKind.WRITE, LaneSet.of(1));
+        busy.rest();
+        Steps steps = new Steps().once(Step.CLAIMED, claimed -> busy.close());
+
+        new Ingester(shipments.context("ingest", steps), ROWS).write(shipments.expectNew(20));
+
+        shipments.assertExact();
+    }
+
+    @Test
+    void aRowThatIsDeletedBetweenTheSearchAndTheClaimIsMissed() {
+        shipments.ingest(ROWS, 10);
+        Turn busy = Turn.await(shipments.context("busy"), ROWS, ClaimKind.WRITE, LaneSet.of(1));
+        busy.rest();
+        // The first release comes once the corrector has given up waiting, and holds no lane.
+        Steps steps = new Steps().once(Step.RELEASED, released -> {
+            busy.close();
+            shipments.correct(Correction.deletion(Map.of("id", 3L)));
+        });
+
+        assertThat(shipments.correct(setStatus(3, "too late"), steps)).isFalse();
+
         shipments.assertExact();
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Mover extends Worker {
 
     /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
-    private static final long MAX_SEALED = 500_000;
+    private static final long MAX_SEALED = 1_000_000;
 
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;

@@ -21,6 +21,7 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -45,6 +46,9 @@ public final class RowWriter implements AutoCloseable {
             ErrorCode.ROW_LEFT,
             ErrorCode.BOUND_BEHIND,
             ErrorCode.CLAIM_HELD);
+
+    /** A writer of some lanes mostly finds them free within this time, and need not hold up the writer of any other. */
+    private static final Duration BEFORE_GATHERING = Duration.ofSeconds(1);
 
     private final WorkerContext context;
     private final Turn turn;
@@ -89,13 +93,20 @@ public final class RowWriter implements AutoCloseable {
      */
     public static RowWriter await(WorkerContext context, Table seen, String source, Collection<Integer> lanes) {
         LaneSet laneSet = LaneSet.of(lanes.stream().mapToInt(Integer::intValue).toArray());
-        return under(Turn.await(context, source, ClaimKind.WRITE, laneSet), context, seen, source);
+        Turn turn = lanes.size() > 1
+                ? Turn.awaitAll(context, source, ClaimKind.WRITE, laneSet, BEFORE_GATHERING)
+                : Turn.await(context, source, ClaimKind.WRITE, laneSet);
+        return under(turn, context, seen, source);
     }
 
     /** As {@link #await}, for every lane that the source had in {@code seen}. */
     public static RowWriter awaitAll(WorkerContext context, Table seen, String source) {
         int count = seen.source(source).lanes().count();
-        return under(Turn.awaitAll(context, source, ClaimKind.WRITE, count), context, seen, source);
+        return under(
+                Turn.awaitAll(context, source, ClaimKind.WRITE, LaneSet.first(count), Duration.ZERO),
+                context,
+                seen,
+                source);
     }
 
     private static RowWriter under(Turn turn, WorkerContext context, Table seen, String source) {

@@ -18,7 +18,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Turn implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Turn.class);
-
-    /** How long {@link #awaitAll} keeps some lanes from their writers while it waits for the next. */
-    private static final Duration LONGEST_GATHERING_WAIT = Duration.ofSeconds(5);
 
     private final WorkerContext context;
     private final TableClient catalog;
@@ -73,44 +69,27 @@ public final class Turn implements AutoCloseable {
     }
 
     /**
-     * Waits for one turn on all the lanes of a source. Beside busy writers they may never be free at once, so it gathers them
-     * in their order, so that two such callers cannot wait for each other. It takes free lanes in growing runs, since each claim costs a
-     * commit, for which the writers of the earlier lanes wait. It then takes over its own claims.
+     * Waits for one turn on several lanes. If they are not soon free at once, it {@linkplain Gathering gathers} them, and then takes over
+     * its own claims.
      *
-     * @param count how many lanes the source was last seen to have
+     * @param before how long to try without holding up the lanes' other writers
      * @throws CatalogException naming a holder, if patience runs out
      */
-    public static Turn awaitAll(WorkerContext context, String source, ClaimKind kind, int count) {
+    public static Turn awaitAll(WorkerContext context, String source, ClaimKind kind, LaneSet lanes, Duration before) {
         Patience patience = new Patience(context.patience());
-        Outcome<Receipt.Granted> all = acquire(context, source, kind, LaneSet.first(count), false);
+        Duration limit = before.compareTo(context.patience()) < 0 ? before : context.patience();
+        Outcome<Receipt.Granted> all = acquireWithin(limit, context, source, kind, lanes);
         while (isHeld(all) && patience.pause()) {
-            List<Turn> gathered = new ArrayList<>();
-            int next = 0;
-            try {
-                int width = 1;
-                while (next < count) {
-                    LaneSet run = new LaneSet(List.of(new LaneSet.Run(next, next + width - 1)));
-                    all = acquireWithin(
-                            width == 1 ? LONGEST_GATHERING_WAIT : Duration.ZERO, context, source, kind, run);
-                    if (!isHeld(all)) {
-                        gathered.add(begin(context, all));
-                        next += width;
-                        width = Math.min(2 * width, count - next);
-                    } else if (width > 1) {
-                        width /= 2;
-                    } else {
-                        break;
-                    }
+            Optional<Integer> stuck;
+            try (Gathering gathering = new Gathering(context, source, kind, lanes)) {
+                stuck = gathering.gather();
+                if (stuck.isEmpty()) {
+                    return begin(context, acquire(context, source, kind, lanes, true));
                 }
-                if (next == count) {
-                    return begin(context, acquire(context, source, kind, LaneSet.first(count), true));
-                }
-            } finally {
-                gathered.forEach(Turn::close);
             }
             // Its holder may be dead. The other lanes' writers go on until its claim has ended.
-            await(context, source, kind, LaneSet.of(next)).close();
-            all = acquire(context, source, kind, LaneSet.first(count), false);
+            await(context, source, kind, LaneSet.of(stuck.get())).close();
+            all = acquire(context, source, kind, lanes, false);
         }
         return begin(context, all);
     }

@@ -130,6 +130,30 @@ class PostgresLongIT extends SqlStoreContract {
     }
 
     @Test
+    void aDumpThatHoldsThePartsStopsNeitherAWriterNorTheCollector() throws SQLException {
+        open().stage(appending(1, 0, 0, rows(0, 20_000, "abandoned"), events, FormatLevel.NEWEST), events.all());
+        String versions = Psql.run(server, database, "SELECT inhparent::regclass FROM pg_inherits");
+
+        try (Connection dump = connect(database);
+                Statement sql = dump.createStatement()) {
+            dump.setAutoCommit(false);
+            sql.execute("LOCK " + versions + " IN ACCESS SHARE MODE");
+
+            open().stage(appending(2, 0, 0, rows(0, 20_000, "first"), events, FormatLevel.NEWEST), events.all());
+            open().stage(
+                            appending(3, 20_000, 2, rows(20_000, 40_000, "second"), events, FormatLevel.NEWEST),
+                            events.all());
+            assertThat(scan(new LaneRange(0, 19_999, 20_001, 3)))
+                    .extracting(row -> row.get(1))
+                    .containsExactly("first", "second");
+            open().collect(events.retaining(LaneVector.of(40_000), LaneVector.of(3)));
+        }
+
+        assertThat(Psql.run(server, database, "SELECT count(*) FROM " + versions))
+                .isEqualTo("0");
+    }
+
+    @Test
     void aPartThatAnotherProgramDroppedFailsItsReadersAndIsGivenUpByASalvage() {
         LaneRange shown = new LaneRange(0, 0, 40_000, 2);
         for (int base = 0; base < 2; base++) {
@@ -286,8 +310,12 @@ class PostgresLongIT extends SqlStoreContract {
     }
 
     private static Connection connect() throws SQLException {
+        return connect("postgres");
+    }
+
+    private static Connection connect(String database) throws SQLException {
         Map<String, String> login = server.settings();
         return DriverManager.getConnection(
-                "jdbc:" + server.location() + "/postgres", login.get("user"), login.get("password"));
+                "jdbc:" + server.location() + "/" + database, login.get("user"), login.get("password"));
     }
 }

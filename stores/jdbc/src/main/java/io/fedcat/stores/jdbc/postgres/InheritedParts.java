@@ -4,6 +4,7 @@ import io.fedcat.stores.jdbc.sql.Parts;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +55,11 @@ final class InheritedParts implements Parts {
 
     @Override
     public Optional<String> add(long from, long to) throws SQLException {
-        if (to - from < FEWEST_ROWS || list().size() >= MOST_PARTS) {
+        if (to - from < FEWEST_ROWS) {
+            return Optional.empty();
+        }
+        List<Part> all = list();
+        if (all.size() >= MOST_PARTS || all.contains(new Part(from, to))) {
             return Optional.empty();
         }
         try (Statement sql = connection.createStatement();
@@ -101,13 +106,30 @@ final class InheritedParts implements Parts {
         return deleted;
     }
 
+    /** A dump, or anybody's long query, keeps a table from being dropped. Waiting for it would stop the lane, so the parts are emptied. */
     private void drop(List<Part> parts) throws SQLException {
-        if (!parts.isEmpty()) {
+        if (parts.isEmpty()) {
+            return;
+        }
+        Savepoint before = connection.setSavepoint();
+        try {
             Sessions.execute(
                     connection,
-                    "DROP TABLE "
-                            + String.join(", ", parts.stream().map(Part::name).toList()));
+                    "SET LOCAL lock_timeout = '300ms'; DROP TABLE %s; %s"
+                            .formatted(
+                                    String.join(
+                                            ", ", parts.stream().map(Part::name).toList()),
+                                    Sessions.USUAL_LOCK_TIMEOUT));
+        } catch (SQLException e) {
+            if (!Sessions.LOCK_TIMEOUT.equals(e.getSQLState())) {
+                throw e;
+            }
+            connection.rollback(before);
+            for (Part part : parts) {
+                Sessions.execute(connection, "DELETE FROM " + part.name());
+            }
         }
+        connection.releaseSavepoint(before);
     }
 
     private List<Part> list() throws SQLException {

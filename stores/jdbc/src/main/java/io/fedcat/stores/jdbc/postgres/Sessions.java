@@ -42,7 +42,8 @@ final class Sessions implements AutoCloseable {
     private static final Duration LAST_SILENCE = Duration.ofMinutes(10);
 
     private static final String OUTCOME_UNKNOWN = "40003";
-    private static final String LOCK_TIMEOUT = "55P03";
+    static final String LOCK_TIMEOUT = "55P03";
+    static final String USUAL_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '2s'";
     /** A lost connection, a deadlock, too many locks or connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
     private static final String PASSING = "08...|25P03|40...|53[23]00|55P03|57P0.";
 
@@ -53,7 +54,7 @@ final class Sessions implements AutoCloseable {
      * written for an index, and the statistics of a table that fills and empties within minutes would talk the planner out of it.
      */
     private static final String BEGIN = """
-            SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL lock_timeout = '2s';
+            SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0; %2$s;
             SET LOCAL search_path = "%1$s", pg_temp; SET LOCAL application_name = '%1$s';
             SET LOCAL synchronous_commit = on; SET LOCAL row_security = off; SET LOCAL client_min_messages = warning;
             SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8';
@@ -121,7 +122,7 @@ final class Sessions implements AutoCloseable {
                 if (blocked) {
                     evict(connection, schema);
                 }
-                execute(connection, BEGIN.formatted(schema));
+                execute(connection, BEGIN.formatted(schema, USUAL_LOCK_TIMEOUT));
                 T result = work.apply(connection);
                 commit(connection);
                 return result;

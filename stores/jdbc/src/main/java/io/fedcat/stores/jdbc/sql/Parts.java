@@ -15,7 +15,7 @@ public interface Parts {
     /** @param key the expressions of the key's index, or none */
     void index(String part, List<String> key) throws SQLException;
 
-    /** Drops the parts that begin at or after a position. */
+    /** Drops or empties the parts that begin at or after a position. */
     void dropFrom(long position) throws SQLException;
 
     /** Deletes all the lane's versions below a position, and returns about how many. Readers wait from here to the transaction's end. */
