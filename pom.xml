@@ -35,6 +35,7 @@
     <module>server</module>
     <module>local</module>
     <module>workers</module>
+    <module>statements</module>
     <module>harness/torture</module>
     <module>harness/queries</module>
     <module>demo</module>

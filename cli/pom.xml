@@ -49,6 +49,11 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-statements</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-s3</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>

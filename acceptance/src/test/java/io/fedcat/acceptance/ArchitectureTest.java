@@ -48,11 +48,22 @@ class ArchitectureTest {
             Map.entry("stores", List.of("model")),
             Map.entry("workers", List.of("model", "client", "stores", "engines")),
             Map.entry("engines", List.of("model", "client", "stores")),
+            Map.entry("statements", List.of("model", "client", "stores", "workers", "engines")),
             Map.entry("demo", List.of("model", "client", "local", "workers", "engines", "stores")),
-            Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "stores")),
+            Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "statements", "stores")),
             Map.entry(
                     "cli",
-                    List.of("model", "catalog", "server", "client", "local", "stores", "workers", "engines", "demo")),
+                    List.of(
+                            "model",
+                            "catalog",
+                            "server",
+                            "client",
+                            "local",
+                            "stores",
+                            "workers",
+                            "engines",
+                            "statements",
+                            "demo")),
             Map.entry("lab", List.of("cli", "harness"))));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()

@@ -32,6 +32,7 @@ import io.fedcat.cli.worker.FolderCommand;
 import io.fedcat.cli.worker.IngestCommand;
 import io.fedcat.cli.worker.MoverCommand;
 import io.fedcat.cli.worker.PublisherCommand;
+import io.fedcat.cli.worker.PurgeCommand;
 import io.fedcat.cli.worker.RendererCommand;
 import io.fedcat.cli.worker.SalvageCommand;
 import io.fedcat.cli.worker.WorkersCommand;
@@ -80,6 +81,7 @@ public final class Fedcat {
             IngestCommand.class,
             SalvageCommand.class,
             CorrectCommand.class,
+            PurgeCommand.class,
             WorkersCommand.class,
             PublisherCommand.class,
             MoverCommand.class,

@@ -6,10 +6,14 @@ import io.fedcat.cli.support.UserText;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.flight.client.SqlServerClient;
+import io.fedcat.statements.Statements;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,7 @@ import picocli.CommandLine.Parameters;
         name = "sql",
         description = {
             "Query tables, in DuckDB's dialect. Each query reads one version of all that it names.",
+            "UPDATE, DELETE and INSERT change rows in any of a table's own stores, each in one commit.",
             "With no SQL it reads standard input, or opens a shell if that is a terminal."
         })
 public final class SqlCommand extends CatalogCommand implements Callable<Integer> {
@@ -66,17 +71,47 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
     public Integer call() throws IOException {
         if (server == null || server.isBlank() || local || threads != null || memoryMib != null) {
             try (Stores stores = new Stores(personalStoreSettings())) {
-                runOn(new LocalBackend(new SqlEngine(stores, options()), this::catalog));
+                SqlEngine engine = new SqlEngine(stores, options());
+                runOn(new WithStatements(new LocalBackend(engine, this::catalog), () -> statements(stores, engine)));
             }
         } else {
             try (SqlServerClient client = connect(server)) {
                 if (meansACatalog(server)) {
                     client.expect(catalog().catalogTag().join());
                 }
-                runOn(new ServerBackend(client));
+                runWith(client);
             }
         }
         return 0;
+    }
+
+    /** Only a statement needs the catalog and the stores then. */
+    private void runWith(SqlServerClient client) throws IOException {
+        List<Stores> opened = new ArrayList<>();
+        try {
+            runOn(new WithStatements(new ServerBackend(client), () -> {
+                // The statement must not change a table of another catalog than the queries show.
+                client.expect(catalog().catalogTag().join());
+                new ServerBackend(client).tables();
+                if (opened.isEmpty()) {
+                    opened.add(new Stores(personalStoreSettings()));
+                }
+                return statements(opened.get(0), new SqlEngine(opened.get(0), options()));
+            }));
+        } finally {
+            opened.forEach(Stores::close);
+        }
+    }
+
+    private Statements statements(Stores stores, SqlEngine engine) {
+        return new Statements(
+                catalog(),
+                engine,
+                table -> WorkerContext.of(catalog(), stores, table, user()).withListener(event -> {
+                    if (event.step() == Step.SAVED) {
+                        changed();
+                    }
+                }));
     }
 
     @SuppressWarnings("SystemConsoleNull") // bin/fedcat tells JDKs 22 to 24 to have no console without a terminal, too.

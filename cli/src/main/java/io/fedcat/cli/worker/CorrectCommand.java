@@ -3,10 +3,11 @@ package io.fedcat.cli.worker;
 import io.fedcat.cli.support.ColumnOptions;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
-import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.correct.TableCorrector;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -20,12 +21,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "correct",
-        description = "Update or delete rows of a row store, by key, in one commit.",
+        description = "Update or delete rows, by key, in one commit.",
         footer = {
             "%nA FILE has one correction to a line:",
             "  {\"key\": {\"event_id\": 7}, \"set\": {\"status\": \"lost\", \"port\": null}}",
             "  {\"key\": {\"event_id\": 8}, \"delete\": true}",
-            "If the row store lacks a key, the other corrections are saved and the exit code is 6, or 3 if none is."
+            "If the table lacks a key, the other corrections are saved and the exit code is 6, or 3 if none is."
         })
 public final class CorrectCommand extends StoreCommand {
     record Corrected(int saved, List<Correction> missed) {}
@@ -49,7 +50,10 @@ public final class CorrectCommand extends StoreCommand {
     @Option(names = "--delete", description = "Delete that row.")
     boolean delete;
 
-    @Option(names = "--source", paramLabel = "NAME", description = "Default: the table's only row store.")
+    @Option(
+            names = "--source",
+            paramLabel = "NAME",
+            description = "The row store to look in first. Default: the table's only one.")
     @Nullable
     String source;
 
@@ -61,12 +65,15 @@ public final class CorrectCommand extends StoreCommand {
     @Override
     void run(WorkerContext context) throws IOException {
         List<Correction> corrections = corrections();
-        List<Correction> missed = new Corrector(context, source(now(), SourceKind.ROWS, source)).apply(corrections);
+        Table now = now();
+        boolean hasRowStore = source != null || now.sources().stream().anyMatch(some -> some.kind() == SourceKind.ROWS);
+        List<Correction> missed = new TableCorrector(context, hasRowStore ? source(now, SourceKind.ROWS, source) : null)
+                .apply(corrections);
         int saved = corrections.size() - missed.size();
         print(new Corrected(saved, missed), "Saved %d of %d corrections.".formatted(saved, corrections.size()));
         missed.forEach(correction -> note("missed " + correction.key()));
         if (!missed.isEmpty()) {
-            throw ExitCode.REFUSED.failure(Corrector.WHY_MISSED);
+            throw ExitCode.REFUSED.failure(TableCorrector.WHY_MISSED);
         }
     }
 

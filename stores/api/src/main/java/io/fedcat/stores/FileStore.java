@@ -154,6 +154,12 @@ public interface FileStore extends Store {
 
     DeadFiles deadFiles();
 
+    /** The paths of all the Parquet files that the store's listing has for this table, in use or not, with those of its cache. */
+    List<String> everyFileOfRows();
+
+    /** The rows of one of those, with no column. */
+    BatchReader originsIn(String path);
+
     /**
      * Finds what is left of some bounds. A file is lost only if the store's listing lacks it, since a read also fails in an outage.
      *

@@ -20,8 +20,8 @@ public final class Corrector {
     public static final int MAX_CORRECTIONS = 100_000;
 
     /** What to tell someone whose correction was missed. */
-    public static final String WHY_MISSED = "the row store has no row with this key. It has left for the files, where"
-            + " rows cannot be corrected, or it is still in the log, or it does not exist";
+    public static final String WHY_MISSED = "the row store has no row with this key. It is in the files or the log,"
+            + " where a TableCorrector reaches it, or it does not exist";
 
     private final WorkerContext context;
     private final TableClient catalog;

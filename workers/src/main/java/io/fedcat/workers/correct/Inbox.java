@@ -53,7 +53,7 @@ public final class Inbox extends Worker {
     /** The larger files of all the inboxes of a process share the room of one. */
     private static final Semaphore ROOM_KIB = new Semaphore(MAX_FILE_KIB);
 
-    private final Corrector corrector;
+    private final TableCorrector corrector;
     private final TableClient catalog;
     private final InboxDirectory directory;
 
@@ -62,7 +62,7 @@ public final class Inbox extends Worker {
 
     public Inbox(WorkerContext context, String source, Path directory) {
         super(context, PAUSE);
-        this.corrector = new Corrector(context, source);
+        this.corrector = new TableCorrector(context, source);
         this.catalog = new TableClient(context);
         this.directory = new InboxDirectory(directory);
     }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The SQL with which DuckDB reads files of one file store by itself. */
-record ParquetScan(Database database, Table table, Source source) {
+record ParquetScan(Database database, Table table, List<Column> columns, Source source) {
     private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
 
     /** The rows that a cached file has in some ranges. */
@@ -41,7 +41,7 @@ record ParquetScan(Database database, Table table, Source source) {
                 field(DataFile.CACHED_POSITION, "pos", "bigint"));
         return Optional.of("SELECT %s FROM (%s WHERE CASE %s END)"
                 .formatted(
-                        table.schema().columns().stream()
+                        columns.stream()
                                 .map(column -> alias.apply(column) + " AS " + Sql.name(column.name()))
                                 .collect(joining(", ")),
                         read("parts", parts.stream().map(Part::file).toList(), fields),
@@ -75,7 +75,9 @@ record ParquetScan(Database database, Table table, Source source) {
     }
 
     private String fields(Function<Column, String> name) {
-        Projection mapping = Projection.all(table, source);
+        Projection mapping = columns.size() == table.schema().columns().size()
+                ? Projection.all(table, source)
+                : Projection.of(table, source, columns);
         return IntStream.range(0, mapping.size())
                 .mapToObj(i -> field(
                         Integer.parseInt(mapping.fields().get(i).name()),

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A query as DuckDB's own parser sees it.
@@ -72,7 +73,13 @@ record ParsedQuery(
                 readsRows,
                 keepsOrder,
                 parsed,
-                new Schemas(tables));
+                new Schemas(
+                        tables,
+                        Trees.nodesOfType(parsed, "BASE_TABLE").stream()
+                                .filter(table -> !isDuckDbs(table)
+                                        && table.path("table_name").asText().endsWith(Schemas.WITH_ORIGINS))
+                                .map(ParsedQuery::nameOf)
+                                .collect(Collectors.toSet())));
     }
 
     /** DuckDB's pass over the spaces knows neither block comments nor escapes, and takes the end of a name like a$b$ to begin a string. */
@@ -103,7 +110,7 @@ record ParsedQuery(
                     parsed.path("error_type").asText().equals("parser")
                             ? parsed.path("error_message").asText()
                             : "expected a SELECT; found another statement, or a PIVOT without IN."
-                                    + " Rows are written by 'fedcat ingest' and 'fedcat correct'");
+                                    + " UPDATE, DELETE and INSERT run in 'fedcat sql', and not on a SQL server");
         }
         if (parsed.path("statements").size() != 1) {
             throw new QueryException(
@@ -130,7 +137,8 @@ record ParsedQuery(
 
     private static TableName nameOf(JsonNode table) {
         TableName name = new TableName(
-                table.path("schema_name").asText(), table.path("table_name").asText());
+                table.path("schema_name").asText(),
+                Schemas.withoutOrigins(table.path("table_name").asText()));
         if (table.has("at_clause")) {
             throw new QueryException(
                     "expected one version for the whole query; found AT after %s. Use 'fedcat sql --at VERSION'"

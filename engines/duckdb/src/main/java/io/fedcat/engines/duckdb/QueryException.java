@@ -2,7 +2,7 @@ package io.fedcat.engines.duckdb;
 
 /** A query is wrong, was cancelled, or failed inside DuckDB. The message is meant for its author. */
 public final class QueryException extends RuntimeException {
-    QueryException(String message) {
+    public QueryException(String message) {
         super(message);
     }
 

@@ -1,7 +1,10 @@
 package io.fedcat.engines.duckdb;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.row.OriginColumns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +16,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Where a query's tables stand in its DuckDB. A table's schema is its namespace, unless DuckDB has a use for that name, or would
@@ -28,9 +32,15 @@ final class Schemas {
     /** No name in the catalog has a dollar. */
     private static final String MARK = "mark$";
 
-    private final Map<TableName, String> own = new HashMap<>();
+    /** After a table's name, it names the table with its {@link OriginColumns}. */
+    static final String WITH_ORIGINS = "$origins";
 
-    Schemas(List<TableName> tables) {
+    private final Map<TableName, String> own = new HashMap<>();
+    private final Set<TableName> withOrigins;
+
+    /** @param withOrigins those of them that the query names with their origins, and perhaps without them too */
+    Schemas(List<TableName> tables, Set<TableName> withOrigins) {
+        this.withOrigins = withOrigins;
         for (TableName table : tables) {
             long alike = tables.stream()
                     .filter(other -> other.toString().equalsIgnoreCase(table.toString()))
@@ -45,9 +55,35 @@ final class Schemas {
         return own.getOrDefault(table, table.namespace());
     }
 
-    /** The table's name in DuckDB's SQL. */
+    /** The name, within its schema, of the one view that reads the table. */
+    String viewOf(TableName table) {
+        return withOrigins.contains(table) ? table.name() + WITH_ORIGINS : table.name();
+    }
+
+    /** The columns of that view. */
+    List<Column> columnsOf(Table table) {
+        return withOrigins.contains(table.name())
+                ? Stream.concat(table.schema().columns().stream(), OriginColumns.ALL.stream())
+                        .toList()
+                : table.schema().columns();
+    }
+
+    /** If that view has origins, gives the table's plain name to one without them. */
+    void createPlainView(Database database, TableName table) {
+        if (withOrigins.contains(table)) {
+            database.execute("CREATE VIEW %s.%s WITH (DEFER_BINDING) AS SELECT * EXCLUDE (%s) FROM %s"
+                    .formatted(
+                            Sql.name(of(table)), Sql.name(table.name()),
+                            OriginColumns.ALL.stream()
+                                            .map(column -> Sql.name(column.name()))
+                                            .collect(Collectors.joining(", ")),
+                                    nameOf(table)));
+        }
+    }
+
+    /** That view's name in DuckDB's SQL. */
     String nameOf(TableName table) {
-        return Sql.name(of(table)) + "." + Sql.name(table.name());
+        return Sql.name(of(table)) + "." + Sql.name(viewOf(table));
     }
 
     /**
@@ -70,7 +106,8 @@ final class Schemas {
     }
 
     /** Only a column may be qualified in another case than its table's. */
-    private Optional<String> ownSchemaOf(String written) {
+    private Optional<String> ownSchemaOf(String view) {
+        String written = withoutOrigins(view);
         return own.keySet().stream()
                 .filter(name -> name.toString().equals(written))
                 .findAny()
@@ -80,6 +117,10 @@ final class Schemas {
                             throw new QueryException("expected %s or %s; found %s".formatted(one, another, written));
                         }))
                 .map(own::get);
+    }
+
+    static String withoutOrigins(String view) {
+        return view.endsWith(WITH_ORIGINS) ? view.substring(0, view.length() - WITH_ORIGINS.length()) : view;
     }
 
     private static String markOf(MatchResult word) {

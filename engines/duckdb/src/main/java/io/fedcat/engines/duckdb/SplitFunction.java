@@ -3,7 +3,6 @@ package io.fedcat.engines.duckdb;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.table.Table;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.BatchReader;
@@ -77,12 +76,12 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
 
     SplitFunction(
             ReadAhead readers,
-            Table table,
+            TableScan scan,
             Supplier<Stream<Split>> splits,
             long expectedRows,
             Consumer<RuntimeException> onFailure) {
         this.readers = readers;
-        this.scan = TableScan.of(table);
+        this.scan = scan;
         this.splits = splits;
         this.expectedRows = expectedRows;
         this.onFailure = onFailure;

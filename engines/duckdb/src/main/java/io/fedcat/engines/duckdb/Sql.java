@@ -5,10 +5,10 @@ import io.fedcat.model.schema.ScalarType;
 import java.util.UUID;
 
 /** How DuckDB spells the model's names, strings and types. */
-final class Sql {
+public final class Sql {
     private Sql() {}
 
-    static String name(String name) {
+    public static String name(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
@@ -16,7 +16,7 @@ final class Sql {
         return "'" + text.replace("'", "''") + "'";
     }
 
-    static String type(ScalarType type) {
+    public static String type(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID -> type.toString();
             case INT -> "integer";

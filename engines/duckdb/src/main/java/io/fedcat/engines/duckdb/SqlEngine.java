@@ -3,6 +3,7 @@ package io.fedcat.engines.duckdb;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Cover;
 import java.sql.PreparedStatement;
@@ -105,8 +106,10 @@ public final class SqlEngine {
             // It needs no more than any query of these tables, so no earlier reach is too narrow.
             confine(database, tables, null);
             createSchemas(database, query);
-            tables.forEach(table -> database.execute(
-                    "CREATE VIEW %s AS %s".formatted(query.schemas().nameOf(table.name()), TableView.noRows(table))));
+            tables.forEach(table -> database.execute("CREATE VIEW %s AS %s"
+                    .formatted(
+                            query.schemas().nameOf(table.name()),
+                            TableView.noRows(query.schemas().columnsOf(table)))));
             try {
                 return Description.of(database.prepare(query.text()), query, tables);
             } catch (SQLException e) {
@@ -130,6 +133,11 @@ public final class SqlEngine {
         try (Database database = new Database(Instances.any(options))) {
             return parse(database, sql).withSchemas(database);
         }
+    }
+
+    /** How a query names a table with three more columns, the {@link io.fedcat.stores.row.OriginColumns}. */
+    public static String withOrigins(TableName table) {
+        return Sql.name(table.namespace()) + "." + Sql.name(table.name() + Schemas.WITH_ORIGINS);
     }
 
     private ParsedQuery parse(Database database, String sql) {
@@ -203,5 +211,6 @@ public final class SqlEngine {
         query.tables()
                 .forEach(table -> database.execute("CREATE SCHEMA IF NOT EXISTS "
                         + Sql.name(query.schemas().of(table))));
+        query.tables().forEach(table -> query.schemas().createPlainView(database, table));
     }
 }

@@ -65,16 +65,17 @@ record TableView(
                 readers);
     }
 
-    /** A query with the table's columns. */
-    static String noRows(Table table) {
-        return select(table, column -> "NULL") + " WHERE false";
+    /** A query with these columns. */
+    static String noRows(List<Column> columns) {
+        return select(columns, column -> "NULL") + " WHERE false";
     }
 
     void createIn(Database database, Schemas schemas) {
         Table table = scan.table();
+        List<Column> columns = schemas.columnsOf(table);
         List<String> parts = new ArrayList<>();
         for (ListedFiles some : listed) {
-            ParquetScan parquet = new ParquetScan(database, table, some.source());
+            ParquetScan parquet = new ParquetScan(database, table, columns, some.source());
             List<LocalFile> whole = new ArrayList<>(some.files());
             // Cached files have the field ids of the file store beside which they lie.
             if (TableCache.homeOf(table).filter(some.source()::equals).isPresent()) {
@@ -85,17 +86,17 @@ record TableView(
         }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
-            String call = database.register(
-                    new SplitFunction(readers, table, this::unlisted, laneRows, database::noteScanFailure));
-            parts.add(select(table, BatchVectors::expression) + " FROM " + call);
+            String call = database.register(new SplitFunction(
+                    readers, TableScan.of(table).select(columns), this::unlisted, laneRows, database::noteScanFailure));
+            parts.add(select(columns, BatchVectors::expression) + " FROM " + call);
         }
         if (counted > 0) {
-            parts.add(select(table, column -> "error('the plan of this query was misread')") + " FROM repeat(true, "
+            parts.add(select(columns, column -> "error('the plan of this query was misread')") + " FROM repeat(true, "
                     + counted + ")");
         }
         // To bind it, DuckDB would look for each file, and before it is known whether it may.
         database.execute("CREATE VIEW %s WITH (DEFER_BINDING) AS %s"
-                .formatted(schemas.nameOf(table.name()), parts.isEmpty() ? noRows(table) : union(parts)));
+                .formatted(schemas.nameOf(table.name()), parts.isEmpty() ? noRows(columns) : union(parts)));
     }
 
     /** Checks what DuckDB is about to read. What we read is checked as it is opened. */
@@ -128,8 +129,8 @@ record TableView(
         return Stream.concat(files, lanes.stream());
     }
 
-    private static String select(Table table, Function<Column, String> expression) {
-        return table.schema().columns().stream()
+    private static String select(List<Column> columns, Function<Column, String> expression) {
+        return columns.stream()
                 .map(column -> Sql.as(expression.apply(column), column))
                 .collect(joining(", ", "SELECT ", ""));
     }

@@ -43,7 +43,7 @@ final class TrialPlan {
 
     static TrialPlan of(Database database, ParsedQuery query, List<Table> tables) {
         for (Table table : tables) {
-            database.execute(table.schema().columns().stream()
+            database.execute(query.schemas().columnsOf(table).stream()
                     .map(column -> Sql.name(column.name()) + " " + Sql.type(column.type()))
                     .collect(joining(", ", "CREATE TABLE " + query.schemas().nameOf(table.name()) + " (", ")")));
         }
@@ -74,7 +74,9 @@ final class TrialPlan {
                 .toList();
         if (uses.isEmpty()) {
             // Either the query reads no row, as with DESCRIBE, or we have learnt nothing of it.
-            return new Need(TableScan.of(table), !plan.path("error").asBoolean());
+            return new Need(
+                    TableScan.of(table).select(schemas.columnsOf(table)),
+                    !plan.path("error").asBoolean());
         }
         Filter filter = new Filter.Or(
                 uses.stream().map(use -> PushedFilters.of(use, table)).toList());
@@ -84,8 +86,8 @@ final class TrialPlan {
         return new Need(new TableScan(table, columnsOf(uses, table), filter), limited == uses.size());
     }
 
-    private static List<Column> columnsOf(List<JsonNode> uses, Table table) {
-        List<Column> columns = table.schema().columns();
+    private List<Column> columnsOf(List<JsonNode> uses, Table table) {
+        List<Column> columns = schemas.columnsOf(table);
         return uses.stream()
                 .flatMap(use -> use.path("column_indexes").valueStream())
                 .map(column -> column.path("index"))
@@ -104,6 +106,6 @@ final class TrialPlan {
     private boolean reads(JsonNode scan, TableName table) {
         JsonNode target = scan.path("function_data");
         return target.path("schema").asText().equalsIgnoreCase(schemas.of(table))
-                && target.path("table").asText().equalsIgnoreCase(table.name());
+                && target.path("table").asText().equalsIgnoreCase(schemas.viewOf(table));
     }
 }

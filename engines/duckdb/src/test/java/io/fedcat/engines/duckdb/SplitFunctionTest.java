@@ -43,7 +43,7 @@ class SplitFunctionTest {
                     new ReadAhead(new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table));
             builder.withName("splits")
                     .withProjectionPushdown()
-                    .withFunction(new SplitFunction(readers, table, noSplits, 0, failure -> {}))
+                    .withFunction(new SplitFunction(readers, TableScan.of(table), noSplits, 0, failure -> {}))
                     .register(duckDb);
             Thread.currentThread().setContextClassLoader(null);
             statement.execute("FROM splits()");

@@ -16,8 +16,10 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
@@ -36,7 +38,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>Listing and reading throw {@link io.fedcat.stores.error.MissingDataException} if data is gone. They never give fewer rows.
  *
- * @param columns those that rows will have, in this order. There may be none.
+ * @param columns those that rows will have, in this order. There may be none. They may include {@link OriginColumns}.
  */
 public record TableScan(Table table, List<Column> columns, Filter filter) {
     /** Long lanes are cut up, so that one busy partition does not leave all threads but one idle. */
@@ -181,7 +183,14 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The rows of a split. Whatever an engine does not decode {@linkplain #fileOf by itself} comes through here. */
     public BatchReader batches(Stores stores, Split split) {
-        return stores.deadRows().of(table).dropFrom(stored(stores, split));
+        boolean isOwn = !table.source(split.source()).showsAttachedTable();
+        DeadSet dead = isOwn ? stores.deadRows().of(table) : DeadSet.NONE;
+        if (columns.stream().noneMatch(OriginColumns::has)) {
+            return dead.dropFrom(stored(stores, split));
+        }
+        TableScan others = select(
+                columns.stream().filter(column -> !OriginColumns.has(column)).toList());
+        return dead.dropFrom(others.stored(stores, split)).map(batch -> OriginColumns.addTo(batch, columns, isOwn));
     }
 
     /**

@@ -24,6 +24,8 @@ public final class Projection {
 
     private static final ScalarType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
 
+    private static final int NO_SUCH_ORIGIN = 100;
+
     /** Stands for a value that a decoder has set in its batch already, because it fits as it is. */
     static final Object IN_BATCH = new Object();
 
@@ -59,12 +61,23 @@ public final class Projection {
         return new Projection(table, source, table.schema().columns(), source.mapping());
     }
 
-    /** These columns of the table's schema, in this order. There may be none. */
+    /** These columns of the table's schema, in this order. There may be none. In a file store they may be {@link OriginColumns} too. */
     public static Projection of(Table table, Source source, List<Column> columns) {
         List<Field> fields = columns.stream()
-                .map(column -> source.mapping().get(table.schema().columns().indexOf(column)))
+                .map(column -> OriginColumns.has(column)
+                        ? fieldOfOrigin(source, column)
+                        : source.mapping().get(table.schema().columns().indexOf(column)))
                 .toList();
         return new Projection(table, source, columns, fields);
+    }
+
+    /** An attached file may have been another table's, whose origins mean nothing here. So it is asked for a field that no file has. */
+    private static Field fieldOfOrigin(Source files, Column column) {
+        return new Field(
+                column.id(),
+                Integer.toString(files.showsAttachedTable() ? column.id() + NO_SUCH_ORIGIN : column.id()),
+                0,
+                true);
     }
 
     /** No column, but each record's {@link Stamp} as text, or null if it has none. */

@@ -28,6 +28,7 @@ import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
+import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.Batch;
@@ -340,6 +341,32 @@ final class IcebergStore implements FileStore {
     @Override
     public DeadFiles deadFiles() {
         return deadFiles;
+    }
+
+    @Override
+    public List<String> everyFileOfRows() {
+        return attempt(
+                "list",
+                () -> Stream.of(
+                                layout.dataDirectory(),
+                                layout.home() + "/cache/files/",
+                                layout.home() + "/cache/renumbered/")
+                        .flatMap(directory ->
+                                StreamSupport.stream(io.listPrefix(directory).spliterator(), false))
+                        .map(FileInfo::location)
+                        .filter(path -> path.endsWith(".parquet"))
+                        .toList());
+    }
+
+    @Override
+    public BatchReader originsIn(String path) {
+        InputFile input = io.newInputFile(path);
+        return attempt(
+                "read a file of", () -> ParquetReader.open(io, whole(path, input), FileField.withOrigin(List.of())));
+    }
+
+    private static io.fedcat.stores.DataFile whole(String path, InputFile input) {
+        return new io.fedcat.stores.DataFile(path, OwnFooter.of(input).rows(), input.getLength(), Map.of());
     }
 
     @Override

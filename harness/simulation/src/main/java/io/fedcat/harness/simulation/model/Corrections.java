@@ -1,6 +1,7 @@
 package io.fedcat.harness.simulation.model;
 
 import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.request.Commit;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ public final class Corrections implements Write {
 
     @Override
     public void explain(Commit commit, @Nullable Object sender, Sighting seen, State next) {
-        if (!writers.contains(sender) || commit.changes().stream().noneMatch(Correct.class::isInstance)) {
+        if (!writers.contains(sender)
+                || commit.changes().stream().noneMatch(change -> change instanceof Correct || change instanceof Edit)) {
             return;
         }
         if (committed) {

@@ -1,5 +1,6 @@
 package io.fedcat.harness.simulation.model;
 
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.request.Commit;
 import java.util.ArrayList;
@@ -43,7 +44,9 @@ public final class NewRows implements Write {
 
     @Override
     public void explain(Commit commit, @Nullable Object sender, Sighting seen, State next) {
-        if (!(intoLog || writers.contains(sender)) || commit.changes().stream().noneMatch(Publish.class::isInstance)) {
+        if (!(intoLog || writers.contains(sender))
+                || commit.changes().stream()
+                        .noneMatch(change -> change instanceof Publish || (!intoLog && change instanceof Edit))) {
             return;
         }
         for (Cells row : rows) {

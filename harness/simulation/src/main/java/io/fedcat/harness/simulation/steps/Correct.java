@@ -58,7 +58,7 @@ final class Correct implements Step {
         }));
     }
 
-    private static Correction correctionOf(Cells edit) {
+    static Correction correctionOf(Cells edit) {
         Map<String, Object> key = Map.of(Column.KEY, edit.id());
         return edit.values().isEmpty() ? Correction.deletion(key) : Correction.update(key, edit.byName());
     }

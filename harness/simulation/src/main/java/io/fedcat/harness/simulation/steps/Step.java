@@ -26,6 +26,7 @@ public interface Step {
                 new Produce(),
                 new BusyLog(),
                 new Correct(),
+                new EditRows(),
                 new Fold(),
                 new Render(),
                 new ChangeSchema(),

@@ -33,6 +33,8 @@ final class StoreGoesBack implements Step {
                     kind, Path.of(world.sourceOf(kind).location()), world.dir().resolve("copy"));
             world.log("the %s store is copied".formatted(kind));
             replace(taken.copy, taken.location);
+        } else if (taken.kind == SourceKind.FILES && world.damage().haveEditsBegun()) {
+            taken = null;
         } else {
             world.log("the %s store goes back".formatted(taken.kind));
             world.trace().count("stores gone back");

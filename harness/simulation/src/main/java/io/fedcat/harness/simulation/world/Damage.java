@@ -2,6 +2,7 @@ package io.fedcat.harness.simulation.world;
 
 /** Whether the stores may lack what the catalog says, because one of them or the catalog has gone back. Queries may then fail. */
 public final class Damage {
+    private boolean edited;
     private boolean present;
     private long mendedAtVersion;
     private int times;
@@ -43,5 +44,14 @@ public final class Damage {
 
     public boolean hasBeenSince(int mark) {
         return times > mark;
+    }
+
+    public void editsBegin() {
+        edited = true;
+    }
+
+    /** If so, the file store must not go back: its salvage would bring deleted rows back, as it says, which the model cannot follow. */
+    public boolean haveEditsBegun() {
+        return edited;
     }
 }

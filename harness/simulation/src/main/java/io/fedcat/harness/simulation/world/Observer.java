@@ -110,7 +110,8 @@ public final class Observer implements AutoCloseable {
         return split instanceof Split.OfFile whole
                         && Files.exists(Path.of(whole.file().path()))
                 ? filesRead.computeIfAbsent(
-                        List.of(split, table.schema().id()), unused -> Reading.rowsOf(table, split, stores))
+                        List.of(split, table.schema().id(), table.edits()),
+                        unused -> Reading.rowsOf(table, split, stores))
                 : Reading.rowsOf(table, split, stores);
     }
 

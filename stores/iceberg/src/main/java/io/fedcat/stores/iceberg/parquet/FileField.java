@@ -7,6 +7,7 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,7 +87,7 @@ public record FileField(int id, String name, ScalarType type) {
         for (int i = 0; i < columns.size(); i++) {
             Column column = columns.columns().get(i);
             String id = columns.fields().get(i).name();
-            if (!id.matches("1?\\d{1,9}") || !ids.add(Integer.valueOf(id))) {
+            if (!(OriginColumns.has(column) || id.matches("1?\\d{1,9}")) || !ids.add(Integer.valueOf(id))) {
                 throw new StoreException("expected '%s' to have a field id of its own in '%s'; found '%s'. Remap it."
                         .formatted(column.name(), columns.source(), id));
             }

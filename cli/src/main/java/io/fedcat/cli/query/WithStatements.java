@@ -1,0 +1,82 @@
+package io.fedcat.cli.query;
+
+import io.fedcat.cli.query.Backend.Rows;
+import io.fedcat.engines.duckdb.QueryException;
+import io.fedcat.engines.duckdb.QueryResult;
+import io.fedcat.statements.Statements;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs UPDATE, DELETE and INSERT in this process, since a SQL server only reads, and passes queries on. */
+record WithStatements(Backend queries, Supplier<Statements> statements) implements Backend {
+    @Override
+    public Rows query(String sql, @Nullable Long version) {
+        if (!Statements.isStatement(sql)) {
+            return queries.query(sql, version);
+        }
+        if (version != null) {
+            throw new QueryException("expected a statement to change the newest version; found version " + version);
+        }
+        Run run = new Run(statements, sql);
+        return new Rows(run::columns, () -> Optional.of(run.result().version()), run::next, run::cancel, () -> {});
+    }
+
+    @Override
+    public List<String> tables() {
+        return queries.tables();
+    }
+
+    /** It begins when its result is first asked for, since only then can it be cancelled. */
+    private static final class Run {
+        private final Supplier<Statements> statements;
+        private final String sql;
+        private volatile @Nullable QueryResult reading;
+        private volatile boolean cancelled;
+        private Statements.@Nullable Result result;
+        private boolean given;
+
+        Run(Supplier<Statements> statements, String sql) {
+            this.statements = statements;
+            this.sql = sql;
+        }
+
+        Statements.Result result() {
+            if (result == null) {
+                result = statements.get().execute(sql, query -> {
+                    reading = query;
+                    if (cancelled) {
+                        query.cancel();
+                    }
+                });
+            }
+            return result;
+        }
+
+        List<QueryResult.ResultColumn> columns() {
+            String name = switch (result().kind()) {
+                case UPDATE -> "updated";
+                case DELETE -> "deleted";
+                case INSERT -> "inserted";
+            };
+            return List.of(new QueryResult.ResultColumn(name, "BIGINT"));
+        }
+
+        @Nullable
+        List<@Nullable Object> next() {
+            boolean isFirst = !given;
+            given = true;
+            return isFirst ? Collections.singletonList(result().rows()) : null;
+        }
+
+        void cancel() {
+            cancelled = true;
+            QueryResult query = reading;
+            if (query != null) {
+                query.cancel();
+            }
+        }
+    }
+}

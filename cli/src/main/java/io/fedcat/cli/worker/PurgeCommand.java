@@ -1,0 +1,61 @@
+package io.fedcat.cli.worker;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.LocationsOption;
+import io.fedcat.cli.support.Text;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.purge.Purge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "purge",
+        description = "Erase the bytes of a table's deleted rows, and of the old versions of its updated ones.",
+        footer =
+                "%nIt rewrites and collects what it can, and then searches the stores. The exit code is 3 while any still has such a row.")
+public final class PurgeCommand extends StoreCommand {
+    private static final Duration PAUSE = Duration.ofSeconds(2);
+
+    @Option(names = "--wait", description = "Go on until the rows have moved and the horizon has passed them.")
+    boolean wait;
+
+    @Mixin
+    LocationsOption locations = new LocationsOption();
+
+    @Override
+    StoreSettings storeSettings() {
+        return locations.storeSettings(clientOptions());
+    }
+
+    @Override
+    void run(WorkerContext context) {
+        Purge purge = new Purge(context);
+        Purge.Report report = purge.round();
+        if (wait && report.stuck().isEmpty()) {
+            report.waiting().forEach(what -> note("waiting: " + what));
+        }
+        while (wait && !report.isComplete() && report.stuck().isEmpty()) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+            report = purge.round();
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                report.isComplete()
+                        ? "Erased %s, as far as fedcat reaches.".formatted(Text.count(report.rows(), "dead row"))
+                        : "Some of %s are still stored.".formatted(Text.count(report.rows(), "dead row")));
+        report.stuck().forEach(what -> lines.add("stuck: " + what));
+        report.waiting().forEach(what -> lines.add("waiting: " + what));
+        report.unreachable().forEach(what -> lines.add("out of reach: " + what));
+        print(report, String.join("\n", lines));
+        if (!report.isComplete()) {
+            throw ExitCode.REFUSED.failure("the purge is not complete. Run it again"
+                    + (report.stuck().isEmpty() ? " later, or with --wait" : " once nothing is stuck"));
+        }
+    }
+}

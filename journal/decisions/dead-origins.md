@@ -1,0 +1,1 @@
+# A cut names its dead origins

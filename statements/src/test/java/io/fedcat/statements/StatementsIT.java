@@ -1,0 +1,259 @@
+package io.fedcat.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.verify.Verifier;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.purge.Purge;
+import io.fedcat.workers.render.Renderer;
+import io.fedcat.workers.turn.Patience;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each statement also runs on a table of DuckDB's own, and the two must stay equal. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class StatementsIT {
+    private static final TableName TABLE = TableName.parse("port.loads");
+    private static final String ALL = "SELECT CAST(loads AS varchar) FROM port.loads ORDER BY 1";
+
+    @TempDir
+    private Path dir;
+
+    private LocalCluster cluster;
+    private FedcatClient client;
+    private final Stores stores = new Stores();
+    private final SqlEngine engine = new SqlEngine(stores);
+    private Statements statements;
+    private Connection model;
+
+    /** The ids from 0 are in the files, those from 100 in the row store, and those from 200 to 299 in the log. */
+    @BeforeEach
+    void start() throws SQLException {
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .retention(Duration.ofSeconds(1))
+                .inMemory()
+                .start();
+        client = FedcatClient.connect(cluster.clientOptions());
+        statements = new Statements(client, stores, "ana");
+        List<ColumnSpec> columns = Stream.of(
+                        "id long",
+                        "status string",
+                        "kg decimal(9,2)",
+                        "seen timestamptz",
+                        "tag uuid",
+                        "raw binary",
+                        "due time",
+                        "heat float")
+                .map(column -> column.split(" ", -1))
+                .map(words -> new ColumnSpec(words[0], ColumnType.parse(words[1]), words[0].equals("id")))
+                .toList();
+        client.submit(Commit.of(
+                        "ana",
+                        new CreateTable(
+                                TABLE,
+                                columns,
+                                List.of(
+                                        SourceSpec.log("log", dir.resolve("log").toString(), 3),
+                                        SourceSpec.rows(
+                                                "rows", dir.resolve("rows").toString(), 2),
+                                        SourceSpec.files(
+                                                "files", dir.resolve("files").toString())))))
+                .join()
+                .orThrow();
+        model = DriverManager.getConnection("jdbc:duckdb:");
+        inModel(
+                "CREATE SCHEMA port; CREATE TABLE port.loads (id bigint, status varchar, kg decimal(9,2), seen timestamptz, tag uuid, raw blob, due time, heat float)");
+        inModel("INSERT INTO port.loads (id, status, kg) SELECT i, 'secret-' || i, i % 7 FROM range(300) t(i)");
+        ingest("log", 0);
+        move("log");
+        ingest("rows", 100);
+        ingest("log", 200);
+    }
+
+    @AfterEach
+    void stop() throws SQLException {
+        try (LocalCluster nodes = cluster;
+                FedcatClient open = client;
+                Stores own = stores) {
+            model.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statementsDoWhatTheyDoToATableOfDuckDbs(boolean cached) throws SQLException {
+        if (cached) {
+            new Renderer(context(), Duration.ZERO).drain();
+        }
+        for (String sql : List.of(
+                "DELETE FROM port.loads WHERE id = 7",
+                "delete from port.loads where id in (7, 8, 108, 208);",
+                "UPDATE port.loads SET status = 'lost; WHERE '' /*', kg = kg * 1.005 WHERE id % 10 = 1 -- all stores",
+                "UPDATE port.loads l SET seen = '2026-01-02 03:04:05.678901+01', tag = '00000000-0000-0000-0000-0000000000ff', raw = '\\xFF\\x00'::blob,"
+                        + " due = '23:59:59.999999', heat = 0.1 WHERE l.id % 50 = 2",
+                "UPDATE \"port\".\"loads\" SET \"STATUS\" = (seen IS DISTINCT FROM NULL)::varchar || [1, 2][2], kg = DEFAULT /* a /* nested */ WHERE */ WHERE loads.id % 25 = 2",
+                "INSERT INTO port.loads (status, id) VALUES ($$it's$$, 1000), (NULL, 1001)",
+                "INSERT INTO port.loads SELECT * REPLACE (id + 2000 AS id) FROM port.loads WHERE id % 25 = 2",
+                "INSERT INTO port.loads BY NAME SELECT 3.5 AS kg, 5000 AS id",
+                "WITH heavy AS (SELECT id FROM port.loads WHERE kg = 6) UPDATE port.loads SET id = loads.id + 10000 FROM heavy WHERE heavy.id = loads.id",
+                "DELETE FROM port.loads AS a USING port.loads AS b WHERE a.kg = b.kg AND a.id > b.id + 280",
+                "DELETE FROM port.loads WHERE id IN (SELECT id FROM (SELECT * FROM port.loads EXCEPT SELECT * FROM port.loads WHERE id > 5))",
+                "UPDATE port.loads SET kg = (SELECT max(kg) FROM port.loads) + 1",
+                "DELETE FROM port.loads WHERE false",
+                "DELETE FROM port.loads")) {
+            assertThat(Statements.isStatement(sql)).as(sql).isTrue();
+            assertThat(statements.execute(sql).rows()).as(sql).isEqualTo(inModel(sql));
+            assertEqual(sql);
+        }
+        assertThat(Verifier.verify(stores, client.cut(TABLE).join().table()).findings())
+                .isEmpty();
+    }
+
+    @Test
+    void aWrongStatementChangesNothing() throws SQLException {
+        long version = client.clock().join().version();
+        Map.ofEntries(
+                        Map.entry("DELETE FROM port.loads WHERE", "expected more after WHERE"),
+                        Map.entry("DELETE FROM port.loads WHER id = 7", "at most an alias"),
+                        Map.entry("DELETE FROM port.loads WHERE id = 7) OR (true", "opening bracket"),
+                        Map.entry("DELETE FROM port.loads WHERE id = 7; DELETE FROM port.loads", "one statement"),
+                        Map.entry("DELETE FROM port.loads WHERE status = 'open", "end of the string"),
+                        Map.entry("DELETE FROM loads", "namespace.name"),
+                        Map.entry("DELETE FROM port.loads RETURNING id", "RETURNING"),
+                        Map.entry("UPDATE port.loads SET colour = 1", "colour"),
+                        Map.entry("UPDATE port.loads SET kg = 1, kg = 2", "found two"),
+                        Map.entry("UPDATE port.loads SET kg = max(kg)", ""),
+                        Map.entry("UPDATE port.loads SET id = NULL WHERE id = 250", "a value for the key"),
+                        Map.entry("UPDATE port.loads SET kg = status", "secret"),
+                        Map.entry("UPDATE port.loads SET kg = i FROM range(2) t(i)", "several times"),
+                        Map.entry("INSERT INTO port.loads VALUES (1)", "expected 8 values"),
+                        Map.entry("INSERT INTO port.loads (id) VALUES (1, 2)", "expected 1 values"),
+                        Map.entry("INSERT INTO port.loads (id) VALUES (1) ON CONFLICT DO NOTHING", "ON CONFLICT"))
+                .forEach((sql, cause) -> assertThatThrownBy(() -> statements.execute(sql))
+                        .as(sql)
+                        .hasMessageContaining(cause));
+        assertThat(client.clock().join().version()).isEqualTo(version);
+        assertThat(Statements.isStatement("WITH update AS (SELECT 1) SELECT (1) AS delete, 'INSERT' FROM update"))
+                .isFalse();
+    }
+
+    @Test
+    void noIncrementIsLostToARivalOrAMover() throws SQLException {
+        String sql = "UPDATE port.loads SET kg = kg + 1 WHERE id IN (1, 101, 201)";
+        List<CompletableFuture<?>> work = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            work.add(CompletableFuture.runAsync(() -> statements.execute(sql), task -> new Thread(task).start()));
+            inModel(sql);
+        }
+        move("log");
+        move("rows");
+        work.forEach(CompletableFuture::join);
+        assertEqual(sql);
+    }
+
+    @Test
+    void aPurgeErasesTheBytesOnceTheRowsHaveMoved() throws SQLException, IOException {
+        new Renderer(context(), Duration.ZERO).drain();
+        String sql = "DELETE FROM port.loads WHERE id IN (17, 117, 217)";
+        statements.execute(sql);
+        inModel(sql);
+        Purge purge = new Purge(context());
+        assertThat(purge.round().stuck()).hasSize(2).allMatch(what -> what.contains("fedcat mover"));
+        assertThat(secretsInFiles()).isPositive();
+
+        move("log");
+        move("rows");
+        Purge.Report report = purge.round();
+        for (Patience patience = new Patience(Duration.ofMinutes(2)); !report.isComplete() && patience.pause(); ) {
+            report = purge.round();
+        }
+
+        assertThat(report.waiting()).isEmpty();
+        assertThat(report.stuck()).isEmpty();
+        assertThat(secretsInFiles()).isZero();
+        assertEqual(sql);
+    }
+
+    private long secretsInFiles() throws SQLException {
+        try (PreparedStatement query = model.prepareStatement(
+                "SELECT count(*) FROM read_parquet(?, union_by_name = true) WHERE status IN ('secret-17', 'secret-117', 'secret-217')")) {
+            query.setString(1, dir.resolve("files") + "/**/*.parquet");
+            try (ResultSet count = query.executeQuery()) {
+                count.next();
+                return count.getLong(1);
+            }
+        }
+    }
+
+    private void assertEqual(String after) throws SQLException {
+        List<Object> expected = new ArrayList<>();
+        try (PreparedStatement query = model.prepareStatement(ALL);
+                ResultSet rows = query.executeQuery()) {
+            while (rows.next()) {
+                expected.add(rows.getString(1));
+            }
+        }
+        assertThat(engine.query(ALL, CutSource.newest(client)).toList())
+                .as(after)
+                .extracting(row -> row.get(0))
+                .isEqualTo(expected);
+        assertThat(engine.query("SELECT count(*) FROM port.loads", CutSource.newest(client))
+                        .toList())
+                .as(after)
+                .containsExactly(List.of((long) expected.size()));
+    }
+
+    private long inModel(String sql) throws SQLException {
+        try (java.sql.Statement statement = model.createStatement()) {
+            return statement.executeUpdate(sql);
+        }
+    }
+
+    private void ingest(String source, long first) {
+        new Ingester(context(), source)
+                .write(LongStream.range(first, first + 100)
+                        .mapToObj(id -> Map.<String, Object>of("id", id, "status", "secret-" + id, "kg", id % 7))
+                        .toList());
+    }
+
+    private void move(String from) {
+        new Mover(context(), Route.of(from, "files").every(Duration.ZERO).lanesPerHandOff(Integer.MAX_VALUE)).drain();
+    }
+
+    private WorkerContext context() {
+        return WorkerContext.of(client, stores, TABLE, "worker");
+    }
+}

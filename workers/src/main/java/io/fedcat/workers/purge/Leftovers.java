@@ -1,0 +1,202 @@
+package io.fedcat.workers.purge;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One search of a table's stores for the bytes of some dead rows. It goes by what the stores have, and not by what the cut shows. */
+final class Leftovers {
+    private static final long PAGE = 10_000;
+
+    private final Stores stores;
+    private final Table table;
+    private final Retention retention;
+    private final DeadSet dead;
+    private final Set<String> clean;
+    private final List<String> waiting = new ArrayList<>();
+    private final List<String> stuck = new ArrayList<>();
+    private final List<String> unreachable = new ArrayList<>();
+
+    /** @param clean the paths of the files that are known to hold none of the rows. It gains those that are found to. */
+    Leftovers(Stores stores, Table table, Retention retention, DeadSet dead, Set<String> clean) {
+        this.stores = stores;
+        this.table = table;
+        this.retention = retention;
+        this.dead = dead;
+        this.clean = clean;
+    }
+
+    /** The stores are searched in the order in which rows move, so that none slips behind the search. */
+    Purge.Report report() {
+        sources(SourceKind.LOG).forEach(this::searchLog);
+        sources(SourceKind.ROWS).forEach(this::searchRows);
+        sources(SourceKind.FILES).forEach(this::searchFiles);
+        Stream.concat(
+                        retention.stores().stream()
+                                .filter(store -> store.tableId() == table.id())
+                                .map(Retention.Store::source),
+                        retention.departed().stream()
+                                .filter(gone -> gone.tableId() == table.id())
+                                .map(Retention.Departed::source))
+                .filter(name -> table.find(name).isEmpty())
+                .distinct()
+                .forEach(name -> unreachable.add(
+                        "'%s' was detached, and is not searched. A log keeps the records that were discarded with it"
+                                .formatted(name)));
+        if (retention.paused() && !waiting.isEmpty()) {
+            stuck.add(Retention.PAUSE);
+        }
+        unreachable.add(
+                "copies outside the stores, such as their backups, a bucket's older versions, exports and the SQL servers' local copies, are not searched");
+        return new Purge.Report(dead.size(), List.copyOf(waiting), List.copyOf(stuck), List.copyOf(unreachable));
+    }
+
+    private Stream<Source> sources(SourceKind kind) {
+        return table.sources().stream().filter(source -> source.kind() == kind);
+    }
+
+    private void searchLog(Source source) {
+        LogStore log = stores.log(table, source);
+        LaneVector first = log.firstPositions(source.lanes().count());
+        LaneVector retained = Tenancy.of(table, source).lowest(retention, Retention.Store::start);
+        long shown = 0;
+        long pinned = 0;
+        long untrimmed = 0;
+        for (int lane = 0; lane < source.lanes().count(); lane++) {
+            LaneRange range = LaneRange.shownBy(source, lane);
+            long oldest = Math.max(first.get(lane), lane < retained.size() ? retained.get(lane) : 0);
+            shown += dead.countIn(source.name(), range);
+            pinned += countIn(source, lane, oldest, range.from());
+            untrimmed += countIn(source, lane, first.get(lane), Math.min(oldest, range.from()));
+        }
+        noteShown(source, shown);
+        note(waiting, pinned, "that have moved on are in '%s' until the horizon has passed".formatted(source.name()));
+        note(
+                unreachable,
+                untrimmed,
+                ("that have moved on are still in the log '%s'. A topic loses them by its own retention, or once fedcat may trim it,"
+                                + " and a local log when all of their segment has moved")
+                        .formatted(source.name()));
+        if (untrimmed > 0) {
+            noteKept(source);
+        }
+    }
+
+    private long countIn(Source log, int lane, long from, long to) {
+        return from < to ? dead.countIn(log.name(), LaneRange.of(lane, from, to)) : 0;
+    }
+
+    private void searchRows(Source source) {
+        RowStore store = stores.rows(table, source);
+        long shown = 0;
+        long moved = 0;
+        for (int lane = 0; lane < source.lanes().count(); lane++) {
+            LaneRange range = LaneRange.shownBy(source, lane);
+            for (long from = range.to() == 0 ? 0 : store.firstPosition(lane); from < range.to(); from += PAGE) {
+                for (Row row : store.origins(
+                        new LaneRange(lane, from, Math.min(range.to(), from + PAGE), range.revision()), true)) {
+                    if (dead.contains(row.origin())) {
+                        shown += row.position() >= range.from() ? 1 : 0;
+                        moved += row.position() >= range.from() ? 0 : 1;
+                    }
+                }
+            }
+        }
+        noteShown(source, shown);
+        note(waiting, moved, "that have moved on are in '%s' until the horizon has passed".formatted(source.name()));
+        if (moved > 0) {
+            noteKept(source);
+        }
+        unreachable.add(
+                ("the database of '%s' may keep erased rows in its free pages and its own log. Rows that a correction deleted there are"
+                                + " erased by the collector, and are not searched for")
+                        .formatted(source.name()));
+    }
+
+    private void noteShown(Source source, long rows) {
+        if (source.move() == null) {
+            note(
+                    stuck,
+                    rows,
+                    "are in '%1$s', which no policy moves. Run: fedcat mover %2$s --from %1$s --to %3$s --leave 0s --every 0s --once"
+                            .formatted(
+                                    source.name(),
+                                    table.name(),
+                                    table.editStore().map(Source::name).orElse("FILES")));
+        } else {
+            note(
+                    waiting,
+                    rows,
+                    "are in '%s' until a pool moves them, after %s"
+                            .formatted(source.name(), source.move().leave()));
+        }
+    }
+
+    private void searchFiles(Source source) {
+        if (source.showsAttachedTable()) {
+            unreachable.add("'%s' is attached history, whose rows only its owner can erase".formatted(source.name()));
+            return;
+        }
+        FileStore store = stores.files(table, source);
+        long holding = 0;
+        for (String path : store.everyFileOfRows()) {
+            if (!clean.contains(path)) {
+                if (mayHoldDead(store, path)) {
+                    holding++;
+                } else {
+                    clean.add(path);
+                }
+            }
+        }
+        if (holding > 0) {
+            waiting.add(
+                    "%d files of '%s' or its cache hold some until the horizon has passed. It is at version %d, and the table last changed at %d"
+                            .formatted(holding, source.name(), retention.horizon(), table.changedAt()));
+            noteKept(source);
+        }
+    }
+
+    /** A file that cannot be read may be half written, and then the collector takes it. */
+    private boolean mayHoldDead(FileStore store, String path) {
+        try (BatchReader origins = dead.isEmpty() ? BatchReader.empty() : store.originsIn(path)) {
+            for (Batch batch = origins.next(); batch != null; batch = origins.next()) {
+                if (dead.dropFrom(batch).size() < batch.size()) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (StoreException e) {
+            return true;
+        }
+    }
+
+    private void noteKept(Source source) {
+        stores.open(table, source)
+                .kept()
+                .forEach(what -> stuck.add("in '%s', %s. To free that: fedcat backup discard %s"
+                        .formatted(source.name(), what, table.name())));
+    }
+
+    private static void note(List<String> into, long rows, String what) {
+        if (rows > 0) {
+            into.add(rows + " rows " + what);
+        }
+    }
+}
