@@ -171,6 +171,24 @@ class StatementsIT {
     }
 
     @Test
+    void aDeletedValueMakesNoQueryFail() {
+        statements.execute(
+                "INSERT INTO port.loads (id, status) SELECT i, CASE WHEN i = 1005 THEN 'bad' ELSE i::varchar END FROM range(1000, 9000) t(i)");
+        statements.execute("DELETE FROM port.loads WHERE id < 1000 OR id % 1005 = 0");
+
+        for (String condition : List.of(
+                "status::int > 0",
+                "id >= 0 AND status::int > 0",
+                "status::int + id > 0",
+                "status::int IN (SELECT i FROM range(9000) t(i))")) {
+            assertThat(engine.query("SELECT count(*) FROM port.loads WHERE " + condition, CutSource.newest(client))
+                            .toList())
+                    .as(condition)
+                    .containsExactly(List.of(7992L));
+        }
+    }
+
+    @Test
     void noIncrementIsLostToARivalOrAMover() throws SQLException {
         String sql = "UPDATE port.loads SET kg = kg + 1 WHERE id IN (1, 101, 201)";
         List<CompletableFuture<?>> work = new ArrayList<>();
@@ -197,7 +215,7 @@ class StatementsIT {
         move("log");
         move("rows");
         Purge.Report report = purge.round();
-        for (Patience patience = new Patience(Duration.ofMinutes(2)); !report.isComplete() && patience.pause(); ) {
+        for (Patience patience = new Patience(Duration.ofMinutes(1)); !report.isComplete() && patience.pause(); ) {
             report = purge.round();
         }
 

@@ -1,5 +1,7 @@
 package io.fedcat.workers.purge;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
@@ -17,13 +19,21 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** One search of a table's stores for the bytes of some dead rows. It goes by what the stores have, and not by what the cut shows. */
 final class Leftovers {
     private static final long PAGE = 10_000;
+
+    private enum Found {
+        NONE,
+        SOME,
+        UNREADABLE
+    }
 
     private final Stores stores;
     private final Table table;
@@ -33,6 +43,9 @@ final class Leftovers {
     private final List<String> waiting = new ArrayList<>();
     private final List<String> stuck = new ArrayList<>();
     private final List<String> unreachable = new ArrayList<>();
+
+    /** Whether a retained cut may show one of the rows in a log or a row store, and so in the cache. */
+    private boolean isInLanes;
 
     /** @param clean the paths of the files that are known to hold none of the rows. It gains those that are found to. */
     Leftovers(Stores stores, Table table, Retention retention, DeadSet dead, Set<String> clean) {
@@ -47,6 +60,7 @@ final class Leftovers {
     Purge.Report report() {
         sources(SourceKind.LOG).forEach(this::searchLog);
         sources(SourceKind.ROWS).forEach(this::searchRows);
+        isInLanes = !waiting.isEmpty() || !stuck.isEmpty();
         sources(SourceKind.FILES).forEach(this::searchFiles);
         Stream.concat(
                         retention.stores().stream()
@@ -155,14 +169,25 @@ final class Leftovers {
             return;
         }
         FileStore store = stores.files(table, source);
+        // A file that could not be read may have been half written, or have gone since. So it gets a second look.
+        Set<String> suspects = store.everyFileOfRows().stream()
+                .filter(path -> look(store, path) != Found.NONE)
+                .collect(toSet());
+        Map<String, String> cached = new HashMap<>();
+        if (!isInLanes) {
+            store.cache()
+                    .listFiles()
+                    .keySet()
+                    .forEach(name -> cached.put(store.cache().pathOf(name), name));
+        }
         long holding = 0;
-        for (String path : store.everyFileOfRows()) {
-            if (!clean.contains(path)) {
-                if (mayHoldDead(store, path)) {
-                    holding++;
-                } else {
-                    clean.add(path);
-                }
+        for (String path : suspects.isEmpty() ? List.<String>of() : store.everyFileOfRows()) {
+            Found found = suspects.contains(path) ? look(store, path) : Found.NONE;
+            if (found == Found.SOME && cached.containsKey(path)) {
+                // No retained cut wants all of it, and whoever wants a part reads that from its store instead.
+                store.cache().deleteFiles(List.of(cached.get(path)));
+            } else if (found != Found.NONE) {
+                holding++;
             }
         }
         if (holding > 0) {
@@ -173,18 +198,21 @@ final class Leftovers {
         }
     }
 
-    /** A file that cannot be read may be half written, and then the collector takes it. */
-    private boolean mayHoldDead(FileStore store, String path) {
-        try (BatchReader origins = dead.isEmpty() ? BatchReader.empty() : store.originsIn(path)) {
+    private Found look(FileStore store, String path) {
+        if (dead.isEmpty() || clean.contains(path)) {
+            return Found.NONE;
+        }
+        try (BatchReader origins = store.originsIn(path)) {
             for (Batch batch = origins.next(); batch != null; batch = origins.next()) {
                 if (dead.dropFrom(batch).size() < batch.size()) {
-                    return true;
+                    return Found.SOME;
                 }
             }
-            return false;
         } catch (StoreException e) {
-            return true;
+            return Found.UNREADABLE;
         }
+        clean.add(path);
+        return Found.NONE;
     }
 
     private void noteKept(Source source) {

@@ -39,8 +39,10 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
         Map<Split.OfCache, LocalFile> files = new ConcurrentHashMap<>();
         Stream.concat(parts, cached.stream().filter(Split.OfCache::whole))
                 .limit(max)
-                .forEach(split -> scan.fileOf(stores, split)
-                        .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
+                .forEach(split -> scan.maskIfKnown(stores, split)
+                        .flatMap(mask -> scan.fileToMask(split)
+                                .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
+                                .map(file -> file.without(mask)))
                         .ifPresent(file -> files.put(split, file)));
         if (!files.isEmpty()) {
             Set<Object> needed = LocalFile.partsFor(

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One query's use of a DuckDB. All that runs in it is one transaction, so {@code now()} stands still, and all that it defines is undone
@@ -148,6 +150,11 @@ final class Database implements AutoCloseable {
         return instance.functions().add(function);
     }
 
+    /** See {@link MaskFunction#add}. */
+    String mask(List<RoaringBitmap> ofFiles) {
+        return instance.masks().add(ofFiles);
+    }
+
     /** Makes what is running, or the next fetch of a streaming result, fail soon. Any thread may call this. */
     synchronized void interrupt() {
         if (!closed) {
@@ -212,6 +219,7 @@ final class Database implements AutoCloseable {
             throw explain(e);
         } finally {
             instance.functions().clear();
+            instance.masks().clear();
             if (!spoilt && instance.isWorthKeeping()) {
                 Instances.giveBack(instance);
             } else {

@@ -9,9 +9,11 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Properties;
+import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.duckdb.DuckDBTableFunctionBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Instance implements AutoCloseable {
     private final SqlOptions options;
     private final Path spills = SpillDirectory.forOneDatabase();
     private final SplitFunctions functions = new SplitFunctions();
+    private final MaskFunction masks = new MaskFunction();
     private final long startedAt = System.nanoTime();
     private final DuckDBConnection root;
     private volatile @Nullable Reach reach;
@@ -42,6 +45,13 @@ final class Instance implements AutoCloseable {
                         .withParameter(long.class)
                         .withProjectionPushdown()
                         .withFunction(functions)
+                        .register(root);
+            }
+            try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
+                builder.withName(MaskFunction.NAME)
+                        .withParameters(DuckDBColumnType.INTEGER, DuckDBColumnType.BIGINT)
+                        .withReturnType(DuckDBColumnType.BOOLEAN)
+                        .withVectorizedFunction(masks)
                         .register(root);
             }
             // The driver lists every function that was ever registered, which would be a leak.
@@ -72,6 +82,10 @@ final class Instance implements AutoCloseable {
 
     SplitFunctions functions() {
         return functions;
+    }
+
+    MaskFunction masks() {
+        return masks;
     }
 
     Connection connect() {

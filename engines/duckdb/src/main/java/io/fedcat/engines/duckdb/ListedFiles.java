@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The first files of a source, which DuckDB reads by itself. That is the fast way. But it must be told all their names
@@ -43,13 +44,17 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
     static List<LocalFile> localFiles(
             List<Split.OfFile> splits, Stores stores, TableScan scan, Source source, Consumer<Runnable> atEnd) {
         List<Split.OfFile> files = splits.stream()
-                .flatMap(split -> scan.fileOf(stores, split).stream())
+                .flatMap(split -> scan.fileToMask(split).stream())
                 .toList();
         List<FileAccess> access = (source.showsAttachedTable() ? files.parallelStream() : files.stream())
                 .map(split -> scan.access(stores, split))
                 .toList();
+        List<RoaringBitmap> masks = (scan.hasDead() ? files.parallelStream() : files.stream())
+                .map(split -> scan.mask(stores, split))
+                .toList();
         return IntStream.range(0, files.size())
-                .mapToObj(i -> LocalFile.of(scan, files.get(i), access.get(i), atEnd))
+                .mapToObj(i ->
+                        LocalFile.of(scan, files.get(i), access.get(i), atEnd).map(file -> file.without(masks.get(i))))
                 .flatMap(Optional::stream)
                 .toList();
     }

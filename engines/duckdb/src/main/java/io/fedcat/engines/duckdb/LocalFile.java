@@ -14,13 +14,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A file as DuckDB can open it.
  *
  * @param copy null if DuckDB may open the file itself
+ * @param dead the numbers of its dead rows
  */
-record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
+record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, RoaringBitmap dead) {
+    LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
+        this(split, copy, new RoaringBitmap());
+    }
+
+    LocalFile without(RoaringBitmap mask) {
+        return new LocalFile(split, copy, mask);
+    }
+
     /**
      * Empty for a file that DuckDB may not read, or whose copy has no room.
      *

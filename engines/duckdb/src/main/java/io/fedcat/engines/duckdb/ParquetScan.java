@@ -10,6 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.Projection;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,8 +24,20 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
     /** The rows that a cached file has in some ranges. */
     record Part(LocalFile file, List<LaneRange> ranges) {}
 
-    Optional<String> ofWhole(List<LocalFile> files) {
-        return files.isEmpty() ? Optional.empty() : Optional.of(read("whole", files, fields(Column::name)));
+    /** The files that have dead rows get a scan of their own, so that the others' rows pass no test. */
+    List<String> ofWhole(List<LocalFile> files) {
+        List<LocalFile> plain =
+                files.stream().filter(file -> file.dead().isEmpty()).toList();
+        List<LocalFile> masked =
+                files.stream().filter(file -> !file.dead().isEmpty()).toList();
+        List<String> scans = new ArrayList<>();
+        if (!plain.isEmpty()) {
+            scans.add(read("whole", plain, fields(Column::name)));
+        }
+        if (!masked.isEmpty()) {
+            scans.add(where(read("masked", masked, fields(ParquetScan::aliasOf)), isLive(masked)));
+        }
+        return scans;
     }
 
     /** One scan for all the files, since each scan takes milliseconds to plan. */
@@ -32,24 +45,38 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
         if (parts.isEmpty()) {
             return Optional.empty();
         }
-        // Under its own name, a column of the table could hide the lane, the position or DuckDB's file_index.
-        Function<Column, String> alias = column -> "column_" + column.id();
         String fields = String.join(
                 ", ",
-                fields(alias),
+                fields(ParquetScan::aliasOf),
                 field(DataFile.CACHED_LANE, "lane", "integer"),
                 field(DataFile.CACHED_POSITION, "pos", "bigint"));
-        return Optional.of("SELECT %s FROM (%s WHERE CASE %s END)"
+        List<LocalFile> files = parts.stream().map(Part::file).toList();
+        String isWanted = IntStream.range(0, parts.size())
+                .mapToObj(index -> "WHEN file_index = %s THEN %s"
+                        .formatted(index, within(parts.get(index).ranges())))
+                .collect(joining(" ", "CASE ", " END"));
+        boolean hasDead = files.stream().anyMatch(file -> !file.dead().isEmpty());
+        return Optional.of(
+                where(read("parts", files, fields), hasDead ? isWanted + " AND " + isLive(files) : isWanted));
+    }
+
+    /** Under its own name, a column of the table could hide the lane, the position, or DuckDB's file_index and file_row_number. */
+    private static String aliasOf(Column column) {
+        return "column_" + column.id();
+    }
+
+    private String where(String aliased, String condition) {
+        return "SELECT %s FROM (%s WHERE %s)"
                 .formatted(
                         columns.stream()
-                                .map(column -> alias.apply(column) + " AS " + Sql.name(column.name()))
+                                .map(column -> aliasOf(column) + " AS " + Sql.name(column.name()))
                                 .collect(joining(", ")),
-                        read("parts", parts.stream().map(Part::file).toList(), fields),
-                        IntStream.range(0, parts.size())
-                                .mapToObj(index -> "WHEN file_index = %s THEN %s"
-                                        .formatted(
-                                                index, within(parts.get(index).ranges())))
-                                .collect(joining(" "))));
+                        aliased,
+                        condition);
+    }
+
+    private String isLive(List<LocalFile> files) {
+        return database.mask(files.stream().map(LocalFile::dead).toList());
     }
 
     private static String within(List<LaneRange> ranges) {

@@ -82,7 +82,7 @@ record TableView(
                 whole.addAll(cached.whole());
                 parquet.ofParts(cached.parts()).ifPresent(parts::add);
             }
-            parquet.ofWhole(whole).ifPresent(parts::add);
+            parts.addAll(parquet.ofWhole(whole));
         }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();

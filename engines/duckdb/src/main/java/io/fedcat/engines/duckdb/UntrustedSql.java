@@ -23,6 +23,7 @@ final class UntrustedSql {
 
     /** These plan other SQL, show or change the engine's state, or trust a value to be one of the engine's own structures. */
     private static final Set<String> REFUSED_FUNCTIONS = Set.of(
+            MaskFunction.NAME,
             "json_serialize_plan",
             "json_deserialize_sql",
             "current_setting",
