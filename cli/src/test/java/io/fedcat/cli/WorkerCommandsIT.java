@@ -39,7 +39,7 @@ class WorkerCommandsIT extends OnOneNode {
                         .get("rows")
                         .asInt())
                 .isOne();
-        run("correct t.alone --key id=1 --set status=lost").assertFailed(ExitCode.REFUSED, "still in the log");
+        run("correct t.alone --key id=9 --set status=lost").assertFailed(ExitCode.REFUSED, "no row with this key");
         run("mover t.alone --once --from log --to rows --leave 0s").text();
         run("correct t.alone --key id=1 --set status=lost").text();
         run("correct t.alone --key id=4 --set status").text();
@@ -51,9 +51,11 @@ class WorkerCommandsIT extends OnOneNode {
         run("folder t.alone --once").text();
         run("collector t.alone --once").text();
 
-        run("correct t.alone --key id=2 --delete").assertFailed(ExitCode.REFUSED, "has left for the files");
+        run("correct t.alone --key id=3 --delete").assertFailed(ExitCode.REFUSED, "no row with this key");
         assertThat(table("t.alone").source("files").files().manifests()).isEmpty();
         assertThat(scan("t.alone")).containsExactlyInAnyOrder("[1, lost]", "[2, at sea, late]", "[4, null]");
+        run("correct t.alone --key id=2 --delete").text();
+        assertThat(scan("t.alone")).containsExactlyInAnyOrder("[1, lost]", "[4, null]");
     }
 
     @Test

@@ -15,6 +15,8 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.Running;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.render.Renderer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,6 +99,38 @@ class AgreementLongIT {
             Files.delete(Path.of(file.path()));
         }
         assertSumEverywhere(engines, "from the log");
+    }
+
+    @Test
+    void noEngineShowsADeadRowOfAFileTheCacheOrALog(Engines engines) {
+        LiveTable table = engines.create("t.edited", List.of("id long", "n long"));
+        for (long first = 0; first < 300; first += 100) {
+            table.ingest(LongStream.range(first, first + 100)
+                    .mapToObj(id -> Map.of("id", id, "n", 1))
+                    .toList());
+            if (first == 0) {
+                table.moveAll(LiveTable.LOG, LiveTable.FILES);
+            } else if (first == 100) {
+                new Renderer(table.context(), Duration.ZERO).drain();
+            }
+        }
+        long before = table.cut().version();
+        new TableCorrector(table.context(), null)
+                .apply(LongStream.of(7, 107, 207)
+                        .boxed()
+                        .flatMap(id -> Stream.of(
+                                Correction.deletion(Map.of("id", id)),
+                                Correction.update(Map.of("id", id + 1), Map.of("n", 100))))
+                        .toList());
+
+        for (Engine engine : engines.all()) {
+            String totals = "SELECT count(*), sum(n) FROM [t.edited]";
+            assertThat(engine.query(totals)).as("%s", engine).containsExactly(List.of("297", "594"));
+            assertThat(engine.query("SELECT count(*) FROM [t.edited]"))
+                    .as("%s", engine)
+                    .containsExactly(List.of("297"));
+            assertThat(engine.queryAt(before, totals)).as("%s", engine).containsExactly(List.of("300", "300"));
+        }
     }
 
     private static void assertSumEverywhere(Engines engines, String how) {
