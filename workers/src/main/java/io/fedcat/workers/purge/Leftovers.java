@@ -17,7 +17,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.OriginRun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -124,12 +124,12 @@ final class Leftovers {
         for (int lane = 0; lane < source.lanes().count(); lane++) {
             LaneRange range = LaneRange.shownBy(source, lane);
             for (long from = range.to() == 0 ? 0 : store.firstPosition(lane); from < range.to(); from += PAGE) {
-                for (Row row : store.origins(
+                for (OriginRun run : store.origins(
                         new LaneRange(lane, from, Math.min(range.to(), from + PAGE), range.revision()), true)) {
-                    if (dead.contains(row.origin())) {
-                        shown += row.position() >= range.from() ? 1 : 0;
-                        moved += row.position() >= range.from() ? 0 : 1;
-                    }
+                    LaneRange entered = run.entered();
+                    long left = Math.max(0, Math.min(run.length(), range.from() - run.position()));
+                    moved += dead.countIn(run.first().source(), entered.upTo(entered.from() + left));
+                    shown += dead.countIn(run.first().source(), entered.onFrom(entered.from() + left));
                 }
             }
         }
