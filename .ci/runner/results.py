@@ -45,7 +45,7 @@ def reported(directory: Path) -> list[Test]:
             faults = case.findall("failure") + case.findall("error")
             verdict = FAILED if faults else PASSED if case.find("skipped") is None else SKIPPED
             detail = "\n".join(fault.text or fault.get("message") or "" for fault in faults)
-            tests.append(Test(owner, case.get("name", ""), verdict, float(case.get("time", 0)), detail))
+            tests.append(Test(owner, case.get("name", ""), verdict, float(case.get("time", "0").replace(",", "")), detail))
     return tests
 
 

@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Releases {
     public static final FormatLevel EARLIER_LEVEL = new FormatLevel(FormatLevel.NEWEST.number() - 1);
 
+    /** The worker that keeps the earlier release, even once the level is raised. */
+    public static final String EARLIER_WORKER = "earlier-worker";
+
     private Releases() {}
 
     /** Every other node begins with the earlier release. At each later start, it tosses a coin. */

@@ -2,6 +2,7 @@ package io.fedcat.harness.torture.scenario;
 
 import io.fedcat.harness.torture.faults.Nemesis;
 import io.fedcat.harness.torture.faults.Progress;
+import io.fedcat.harness.torture.faults.Releases;
 import io.fedcat.harness.torture.history.Event.FaultSkipped;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.wire.Wire;
@@ -57,8 +58,13 @@ final class FaultRun {
         long firstVersion = stage.createTables();
         Set<Role> all = EnumSet.allOf(Role.class);
         try (WorkerProcess one = new WorkerProcess("worker-1", all, wire, tables.real(), plan.scratch());
-                WorkerProcess other =
-                        new WorkerProcess("worker-2", all, wire, tables.real(), plan.scratch(), plan.earlierJars());
+                WorkerProcess other = new WorkerProcess(
+                        plan.earlierJars().isPresent() ? Releases.EARLIER_WORKER : "worker-2",
+                        all,
+                        wire,
+                        tables.real(),
+                        plan.scratch(),
+                        plan.earlierJars());
                 Workload workload = new Workload(wire, tables, plan.seed(), firstVersion)) {
             if (plan.secured()) {
                 workload.changeAccess();
