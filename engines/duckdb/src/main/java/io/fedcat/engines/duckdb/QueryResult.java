@@ -33,7 +33,7 @@ public final class QueryResult implements AutoCloseable {
     private final String sql;
     private volatile boolean cancelled;
     private @Nullable ResultSet rows;
-    private List<DriverDamage> damages = List.of();
+    private List<ResultValues.Reader> readers = List.of();
     private boolean checkedAgain;
 
     QueryResult(
@@ -78,8 +78,8 @@ public final class QueryResult implements AutoCloseable {
         try {
             if (rows == null) {
                 rows = start();
-                damages = columnsOf(rows.getMetaData()).stream()
-                        .map(column -> new DriverDamage(column.type()))
+                readers = columnsOf(rows.getMetaData()).stream()
+                        .map(column -> ResultValues.readerOf(column.type()))
                         .toList();
             }
             if (!rows.next()) {
@@ -95,7 +95,7 @@ public final class QueryResult implements AutoCloseable {
             }
             List<@Nullable Object> row = new ArrayList<>(columns.size());
             for (int column = 1; column <= columns.size(); column++) {
-                row.add(damages.get(column - 1).requireIntact(ResultValues.read(rows, column)));
+                row.add(readers.get(column - 1).read(rows, column));
             }
             return row;
         } catch (SQLException e) {

@@ -41,20 +41,36 @@ final class ResultValues {
 
     private ResultValues() {}
 
-    /** The driver's objects for timestamps have passed through the JVM's time zone, and may have changed on the way. */
-    static @Nullable Object read(ResultSet rows, int column) throws SQLException {
-        Object value = rows.getObject(column);
-        if (value instanceof OffsetDateTime && isPlainTimestamp(rows, column)) {
-            return finite(Instant.EPOCH.plus(rows.getLong(column), ChronoUnit.MICROS));
-        }
-        return value instanceof Timestamp && isPlainTimestamp(rows, column)
-                ? finite(rows.getObject(column, LocalDateTime.class))
-                : convert(value);
+    /** Reads one column of the present row. */
+    interface Reader {
+        @Nullable
+        Object read(ResultSet rows, int column) throws SQLException;
     }
 
-    /** A union or a variant that holds a timestamp gives the same object, but no way to the number behind it. */
-    private static boolean isPlainTimestamp(ResultSet rows, int column) throws SQLException {
-        return rows.getMetaData().getColumnTypeName(column).startsWith("TIMESTAMP");
+    /** @param type DuckDB's name for the column's */
+    static Reader readerOf(String type) {
+        DriverDamage damage = new DriverDamage(type);
+        // The driver's objects for timestamps have passed through the JVM's time zone, and may have changed on the way.
+        // Inside a union or a variant, there is no way to the number behind one.
+        return switch (type) {
+            case "BOOLEAN", "INTEGER", "BIGINT", "FLOAT", "DOUBLE", "VARCHAR" -> ResultSet::getObject;
+            case "TIMESTAMP WITH TIME ZONE" ->
+                (rows, column) -> {
+                    long micros = rows.getLong(column);
+                    return rows.wasNull() ? null : finite(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+                };
+            default -> (rows, column) -> damage.requireIntact(read(rows, column, type.startsWith("TIMESTAMP")));
+        };
+    }
+
+    private static @Nullable Object read(ResultSet rows, int column, boolean isTimestamp) throws SQLException {
+        Object value = rows.getObject(column);
+        if (value instanceof OffsetDateTime && isTimestamp) {
+            return finite(Instant.EPOCH.plus(rows.getLong(column), ChronoUnit.MICROS));
+        }
+        return value instanceof Timestamp && isTimestamp
+                ? finite(rows.getObject(column, LocalDateTime.class))
+                : convert(value);
     }
 
     private static @Nullable Object convert(@Nullable Object value) throws SQLException {
