@@ -1,3 +1,82 @@
 # Warm queries
 
-A query on the SQL server spent most of its processor time before DuckDB read a row.
+## The problem
+
+On Tidewater's table at 400,000 events a second, a query on the SQL server took 2 to 8 s, where plain DuckDB takes 1 to 43 ms for the same rows in one local file. At rest the server
+answered a quarter to a half as many queries as DuckDB. Part of that was the cache falling behind, which the publisher's segments cured. This entry is about the rest. A profile showed that nearly
+nothing survived from one query to the next: not DuckDB, not a checked copy, and at 768 MiB not the runner.
+
+The roofline is DuckDB's own scan of local files whose footers it has cached. Beyond that a query must take a cut (1 ms), learn the cut's newest segment (one GET), and fetch it (another).
+
+**Method.** Unless it says otherwise, a figure is from four cores of a busy host, on 8 million of the benchmark's events. So trust processor time, and not latency. "The five" are the benchmark's
+kinds of query in turn. Most are single runs of some seconds after a warm-up.
+
+## What DuckDB costs by itself
+
+| Processor time in ms | Start and stop | A count | The last 40% | A group-by | One key |
+|---|--:|--:|--:|--:|--:|
+| The yardstick: one file, Snappy, default settings | 67 | 2 | 54 | 172 | 71 |
+| The same with `async_threads = 0` | 24 | 1 | 46 | 159 | 30 |
+| Our files as they were: zstd over plain integers | | 4 | 53 | 181 | 28 |
+| No compression | | 3 | 15 | 75 | 26 |
+| LZ4 | | 4 | 24 | 90 | 25 |
+| zstd over `DELTA_BINARY_PACKED` | | 4 | 23 | 96 | 41 |
+| The old format in 500 files | | 56 | 126 | 362 | 115 |
+| The same, footers not cached, and default settings | | 145 | 238 | 456 | 213 |
+
+- **DuckDB starts 128 threads for I/O on this machine,** which was two thirds of its start. Our files are local and have just been checked, so they are off.
+- **The encoding matters more than anything in the engine.** The Java writer now packs narrow integers, and leaves random ones plain. I had first asked for plain integers everywhere, which was wrong.
+  Rewriting the local copies without compression would have gained as much, for twice the disk and a second encoder. Nobody built it.
+- **A file costs 0.1 to 0.2 ms in each query,** even with its footer cached. So segments must be merged.
+- **A prepared statement is planned again when it runs, and then streams from one thread.** One key took 43 to 57 ms prepared and 17 to 26 ms directly, in four alternations (48 to 62 against 30 to 42 ms of processor time).
+  A query is still prepared, for its columns and its errors, which takes 1 ms.
+
+## Decisions
+
+**A DuckDB serves many queries.** Its confinement cannot be changed once it is set, which is why each query had its own. Now it is confined to its tables' directories of copies, and to the files that are read in place. It is used again only
+by queries that name exactly those tables. So the second layer of the sandbox lets a query open an older copy of its own table, fetched under its own credential, where it used to allow only the cut's files. Linking each cut's files into
+one fixed directory would have kept that exactly, for two system calls a file in each query. A DuckDB is shut down after an error, an interrupt or a spill, after any query that the sandbox would refuse, and after two minutes, since it never forgets a footer.
+
+**A check of a copy holds for 30 s,** unless the file's inode, length or time of writing has changed. A check within 20 ms of a write is not remembered, since the clock may not have ticked. What this gives up is a bit that the disk flips, in a file
+that also leaves the page cache within those 30 s, outside the pages' own zstd checksums. Checking through a mapping in every query was the alternative: about 5% of a scan, but Java 17 cannot unmap. Files that are read in place are still checked before and after each query.
+
+**Runners share copies through hard links.** One process for all of a credential's queries would share everything, compiled code too, but a kill would then fail the others' queries. With links no process needs to know what another is reading,
+and a killed one needs no recovery. The room is one sum in a locked file, so a single credential may use all of it, where each runner had an eighth.
+
+**A copy is filled by ranged requests, in parallel.** Iceberg's stream opens a new request at every seek, one after another: 3 s for 100 row groups at 30 ms. A file of up to 3 MiB takes one request, and sound parts are not fetched again.
+
+**Each runner follows the tables that it is asked about.** It fetches new files, with the columns that were read in the last minute. Electing one follower would save cuts, but the others would still have to read each head and check each copy while a query waits.
+
+**A row store's uncached rows stay decoded.** A memo by exact range would hardly ever hit, since the revision changes three times a second. So the next query asks for the differences between the two revisions, and reads only those and the new rows.
+
+**A count takes whole cached files' rows from the index,** unless the table has dead rows. The table's own files are still opened, so that a count fails when one is lost.
+
+**A new runner rehearses.** Its first query takes 3 to 4 s and 5 to 8 s of processor time, mostly to load classes. While its credential has other runners, it first repeats the last four quick queries, and calls wait for whichever runner is free first.
+
+## What failed
+
+- **Runners under `nice`.** It was meant to protect workers on the same machine. On a busy host it cut the server from 30 to 7 queries a second, so it is gone.
+- **Letting `CREATE VIEW` bind.** It looks for every file, before the DuckDB's reach has been compared with the query's. `DEFER_BINDING` avoids that, and one pass over the files.
+
+## Gains
+
+| | Before | After | Plain DuckDB |
+|---|--:|--:|--:|
+| The five on S3, one client of the server, the old file format: processor time a query, and queries a second | 271 ms; 10 | 121 ms; 19 | 49 ms |
+| The same with eight clients, 16 s after they began | 353 ms; 10 | 123 ms; 30 | 50 ms; 65 |
+| The five on a local table of 4,000 rows, from Java | 100 ms | 26 ms | |
+| A count of 4,000 local files, in the sandbox | 1,277 ms | 761 ms | |
+| One file of those 4,000 | 111 ms | 28 ms | |
+| 400,000 rows of eight columns, from Java | 1,930 ms | 1,053 ms | 1,136 ms |
+| The same through the server | 2,530 ms | 2,024 ms | |
+| One `fedcat sql` on S3 | 9.6 s | 8.1 to 9.2 s | |
+
+The first two rows have the reused DuckDB, the remembered checks and the shared copies, which were not timed apart. By the first table, the reuse alone is worth 67 ms and the I/O threads about 20.
+
+## What is left
+
+- About 10 ms of each query are a dozen small statements: 3 for the trial plan, 2 to define the view, 2 to prepare, and 1 to parse.
+- Recorded classes cut a first query from 8.1 to 4.9 s of processor time, and to 2.8 with only the quick compiler. Runners have no such record yet.
+- A result passes through Java objects on its way to Arrow. DuckDB could export Arrow itself, if the refusals of values that drivers garble were applied to its vectors.
+- A query waits for a merged or handed-off file, although it still has the files that this replaces.
+- A file that is read in place is opened four times in each query: twice to check it, and twice by DuckDB.

@@ -124,7 +124,7 @@ class RemoteFilesLongIT {
     @Test
     void aLargeFileIsFetchedInPartsAndADamagedPartIsRefused() throws IOException {
         TestTable table = create("t.parts");
-        long[] noise = new Random(1).longs(150_000).toArray();
+        long[] noise = new Random(1).longs(250_000).toArray();
         table.put(FILES, 0, noise.length, id -> Map.of("a", noise[(int) id], "b", noise[(int) id] >> 1));
         Path object = find(
                 server.bucket().resolve(".."),

@@ -34,7 +34,7 @@ import org.apache.iceberg.io.SeekableInputStream;
  */
 final class SparseCopy {
     /** A request takes as long as receiving about this much. */
-    private static final int SMALL_FILE_BYTES = 1 << 20;
+    private static final int SMALL_FILE_BYTES = 3 << 20;
 
     private static final int MAX_GAP_BYTES = 128 << 10;
 
