@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.request.RenewClaims;
@@ -16,8 +18,10 @@ import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,6 +71,44 @@ class SnapshotLayoutTest {
         assertThat(disk.write(f.catalog)).isLessThan(first / 10);
         assertThat(disk.layout.partNames()).isNotEmpty().isEqualTo(parts);
         assertLoadsWhole();
+    }
+
+    /** The rounds differ in size, so that layers are added, joined and all written anew. */
+    @Test
+    void tablesThatAreMadeChangedAndDroppedInBulkLoadAsTheyWere() throws IOException {
+        Random random = new Random(1);
+        int mostParts = 0;
+        int made = 0;
+        for (int fresh : new int[] {5000, 1100, 0, 30, 1000, 1200, 0, 0, 0, 0, 1000}) {
+            List<Change> changes = new ArrayList<>();
+            for (int i = 0; i < made; i++) {
+                Table table = f.catalog.find(name(i));
+                int draw = random.nextInt(100);
+                if (table == null) {
+                    changes.addAll(draw < 3 ? List.of(Fixture.create(name(i), 1)) : List.of());
+                } else if (draw < 4) {
+                    changes.add(
+                            new Alter(name(i), table.schema().id(), List.of(Fixture.add("c" + f.catalog.version()))));
+                } else if (draw < 10) {
+                    changes.add(
+                            new SetProgress(name(i), table.id(), "n" + f.catalog.version(), 0, 1, "note", false, 0));
+                } else if (draw < (fresh == 0 && made > 8000 ? 40 : 12)) {
+                    changes.add(new DropTable(name(i), table.schema().id()));
+                }
+            }
+            IntStream.range(made, made + fresh).forEach(i -> changes.add(Fixture.create(name(i), 2)));
+            made += fresh;
+            for (int first = 0; first < changes.size(); first += 500) {
+                f.save(changes.subList(first, Math.min(changes.size(), first + 500))
+                        .toArray(Change[]::new));
+            }
+            disk.write(f.catalog);
+            assertLoadsWhole();
+            disk.layout = random.nextBoolean() ? disk.read().layout() : disk.layout;
+            mostParts = Math.max(mostParts, disk.files.size());
+        }
+        assertThat(mostParts).isGreaterThan(1);
+        assertThat(disk.files).doesNotContainKey("tables-1");
     }
 
     @Test

@@ -1,75 +1,84 @@
 package io.fedcat.catalog.tables;
 
-import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Part;
 import io.fedcat.catalog.snapshot.PartReader;
 import io.fedcat.catalog.snapshot.PartWriter;
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.delta.TableDelta;
-import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
- * The parts that hold all the tables as one version had them. A snapshot shares them, and its main file has only what came later:
- * the ids of dropped tables, new definitions whole, and of the other changed tables all but their definitions.
+ * The parts that hold a snapshot's tables. They lie in layers, each with the tables that were defined since the layer before, as
+ * they were when it was written. The main file has only what came later: the ids of dropped tables, the newest definitions whole,
+ * and of the other changed tables all but their definitions.
  */
 public final class TableParts {
-    public static final TableParts NONE = new TableParts(List.of(), 0, 0, new long[0], 0, 0);
+    public static final TableParts NONE = new TableParts(List.of(), new long[0], 0, 0, 0);
 
     /** Parts are loaded side by side, and a download that breaks keeps those that it has. */
     private static final int TABLES_IN_PART = 32_768;
 
     /** Fewer tables or bytes than these are not worth files of their own. */
-    private static final int LEAST_TABLES = 256;
+    private static final int LEAST_TABLES = 1000;
 
     private static final long LEAST_BYTES = 1 << 20;
 
     /** Nothing reads a part while its node runs, so this is how long damage to one can wait for the next start. */
     private static final long LONGEST_LIFE_MS = Duration.ofHours(1).toMillis();
 
-    private final List<Part> parts;
-    private final long version;
-    private final long writtenAtMs;
+    /** @param ids of its tables */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Layer(long version, long writtenAtMs, List<Part> parts, long[] ids) {}
 
-    /** Of the tables in the parts, in order. */
+    private final List<Layer> layers;
+
+    /** Those in any layer, in order, and each once. */
     private final long[] ids;
 
     private final long lastSnapshotVersion;
 
-    /** What the main files have repeated since the parts were written. Once that is as much as new parts cost, they are due. */
+    /** The definitions that main files have had since the last layer. Once they outweigh a file of their own, they get one. */
+    private final long definedBytes;
+
+    /** What else main files have repeated. Once that is as much as all the layers, those are written anew. */
     private final long repeatedBytes;
 
     private TableParts(
-            List<Part> parts,
-            long version,
-            long writtenAtMs,
-            long[] ids,
-            long lastSnapshotVersion,
-            long repeatedBytes) {
-        this.parts = parts;
-        this.version = version;
-        this.writtenAtMs = writtenAtMs;
+            List<Layer> layers, long[] ids, long lastSnapshotVersion, long definedBytes, long repeatedBytes) {
+        this.layers = layers;
         this.ids = ids;
         this.lastSnapshotVersion = lastSnapshotVersion;
+        this.definedBytes = definedBytes;
         this.repeatedBytes = repeatedBytes;
     }
 
+    private static long[] idsIn(List<Layer> layers) {
+        long[] all =
+                layers.stream().flatMapToLong(layer -> Arrays.stream(layer.ids)).toArray();
+        Arrays.sort(all);
+        return IntStream.range(0, all.length)
+                .filter(i -> i == 0 || all[i] != all[i - 1])
+                .mapToLong(i -> all[i])
+                .toArray();
+    }
+
     public List<Part> parts() {
-        return parts;
+        return layers.stream().flatMap(layer -> layer.parts.stream()).toList();
     }
 
     /**
@@ -77,15 +86,27 @@ public final class TableParts {
      *
      * @return what the snapshot after this one may share
      */
-    public TableParts write(Tables tables, long newVersion, long clockMs, PartWriter files, FrameWriter out)
+    public TableParts write(Tables tables, long version, long clockMs, PartWriter files, FrameWriter out)
             throws IOException {
-        TableParts shared = parts.stream().allMatch(files::canShare) ? this : NONE;
+        boolean anew = !parts().stream().allMatch(files::canShare) || isSpent(tables, clockMs);
+        TableParts shared = anew ? NONE : this;
         Changes changes = shared.changesIn(tables);
-        if (shared.isSpent(changes, clockMs)) {
-            shared = writeAnew(tables, newVersion, clockMs, files);
-            changes = new Changes(List.of(), List.of(), List.of());
+        if (changes.defined.size() >= LEAST_TABLES || (anew ? bytes() : definedBytes) >= LEAST_BYTES) {
+            shared = shared.plusLayer(tables, changes.defined.size(), version, clockMs, files);
+            changes = shared.changesIn(tables);
         }
-        return shared.writeMain(tables, changes, newVersion, out);
+        return shared.writeMain(tables, changes, version, out);
+    }
+
+    private long bytes() {
+        return parts().stream().mapToLong(Part::bytes).sum();
+    }
+
+    private boolean isSpent(Tables tables, long clockMs) {
+        return !layers.isEmpty()
+                && (layers.stream().mapToLong(layer -> layer.ids.length).sum() > 2L * tables.size() + LEAST_TABLES
+                        || repeatedBytes >= Math.max(LEAST_BYTES, bytes())
+                        || clockMs - layers.get(0).writtenAtMs >= LONGEST_LIFE_MS);
     }
 
     private record Changes(List<Long> dropped, List<KeptTable> defined, List<KeptTable> updated) {}
@@ -93,130 +114,137 @@ public final class TableParts {
     private Changes changesIn(Tables tables) {
         List<KeptTable> defined = new ArrayList<>();
         List<KeptTable> updated = new ArrayList<>();
+        long[] versions = layers.stream().mapToLong(Layer::version).toArray();
         long lastId = ids.length == 0 ? 0 : ids[ids.length - 1];
         int[] left = {0};
         tables.live().byName().forEach((name, table) -> {
             left[0] += table.id() <= lastId ? 1 : 0;
-            if (table.changedAt() > version) {
-                (table.schemaId() > version ? defined : updated).add(table);
+            int found = Arrays.binarySearch(versions, table.schemaId());
+            int layer = found < 0 ? -found - 1 : found;
+            if (layer == versions.length) {
+                defined.add(table);
+            } else if (table.changedAt() > versions[layer]) {
+                updated.add(table);
             }
         });
         return new Changes(left[0] == ids.length ? List.of() : idsMissingIn(tables), defined, updated);
     }
 
     private List<Long> idsMissingIn(Tables tables) {
-        long[] live = idsOf(tables);
-        List<Long> missing = new ArrayList<>();
-        int next = 0;
-        for (long id : ids) {
-            if (next < live.length && live[next] == id) {
-                next++;
-            } else {
-                missing.add(id);
+        BitSet live = new BitSet(ids.length);
+        tables.live().byName().forEach((name, table) -> {
+            int index = Arrays.binarySearch(ids, table.id());
+            if (index >= 0) {
+                live.set(index);
             }
-        }
-        return missing;
+        });
+        live.flip(0, ids.length);
+        return live.stream().mapToObj(index -> ids[index]).toList();
     }
 
-    private static long[] idsOf(Tables tables) {
-        LongStream.Builder all = LongStream.builder();
-        tables.live().byName().forEach((name, table) -> all.add(table.id()));
-        return all.build().sorted().toArray();
-    }
-
-    private boolean isSpent(Changes changes, long clockMs) {
-        return changes.defined.size() + changes.dropped.size() >= Math.max(LEAST_TABLES, ids.length / 2)
-                || repeatedBytes
-                        >= Math.max(
-                                LEAST_BYTES,
-                                parts.stream().mapToLong(Part::bytes).sum())
-                || (!parts.isEmpty() && clockMs - writtenAtMs >= LONGEST_LIFE_MS);
-    }
-
-    private static TableParts writeAnew(Tables tables, long version, long clockMs, PartWriter files)
+    /** The new layer takes in the last ones while they are small and no larger than itself, so that there are never many. */
+    private TableParts plusLayer(Tables tables, int defined, long version, long clockMs, PartWriter files)
             throws IOException {
-        LiveTables live = tables.live();
-        List<TableName> names = List.copyOf(live.names());
-        List<Part> parts = new ArrayList<>();
-        for (int first = 0; first < names.size(); first += TABLES_IN_PART) {
-            List<TableName> some = names.subList(first, Math.min(names.size(), first + TABLES_IN_PART));
-            parts.add(files.write("tables", some, (item, name) -> PackedTable.store(item, live.get(name))));
+        List<Layer> kept = new ArrayList<>(layers);
+        long count = defined;
+        while (!kept.isEmpty() && kept.get(kept.size() - 1).ids.length <= Math.min(2 * count, TABLES_IN_PART / 2)) {
+            count += kept.remove(kept.size() - 1).ids.length;
         }
-        return new TableParts(parts, version, clockMs, idsOf(tables), version, 0);
+        long after = kept.isEmpty() ? 0 : kept.get(kept.size() - 1).version;
+        List<KeptTable> own = new ArrayList<>();
+        tables.live().byName().forEach((name, table) -> {
+            if (table.schemaId() > after) {
+                own.add(table);
+            }
+        });
+        // A load then finds its names in a few long runs, and has little to sort.
+        own.sort(Comparator.comparing(KeptTable::name));
+        List<Part> parts = new ArrayList<>();
+        for (int first = 0; first < own.size(); first += TABLES_IN_PART) {
+            parts.add(files.write(
+                    "tables", own.subList(first, Math.min(own.size(), first + TABLES_IN_PART)), PackedTable::store));
+        }
+        if (!own.isEmpty()) {
+            kept.add(new Layer(
+                    version,
+                    clockMs,
+                    parts,
+                    own.stream().mapToLong(KeptTable::id).toArray()));
+        }
+        return new TableParts(kept, idsIn(kept), lastSnapshotVersion, 0, after == 0 ? 0 : repeatedBytes);
     }
 
-    private TableParts writeMain(Tables tables, Changes changes, long newVersion, FrameWriter out) throws IOException {
+    private TableParts writeMain(Tables tables, Changes changes, long version, FrameWriter out) throws IOException {
         tables.writeAllButLive(out);
-        out.item().number(version).number(writtenAtMs).list(parts, (item, part) -> part.write(item));
-        long before = out.size();
+        out.items(
+                layers,
+                (item, layer) -> item.number(layer.version)
+                        .number(layer.writtenAtMs)
+                        .list(layer.parts, (each, part) -> part.write(each)));
+        long start = out.size();
         out.items(changes.dropped, ByteWriter::number);
+        long repeated = repeatedBytes + out.size() - start;
+        start = out.size();
         out.items(changes.defined, PackedTable::store);
-        long repeated = repeatedBytes + out.size() - before;
+        long defined = definedBytes + out.size() - start;
         out.item().number(changes.updated.size());
-        ByteWriter update = new ByteWriter().at(out.level());
+        ByteWriter scratch = new ByteWriter().at(out.level());
         for (KeptTable table : changes.updated) {
-            TableState state = table.unpacked();
-            TableDelta.write(update.clear(), TableDelta.withoutBounds(state.table()), state.table());
-            state.writeBesideTable(update);
-            out.item()
-                    .number(table.id())
-                    .flag(table instanceof PackedTable)
-                    .number(update.size())
-                    .raw(update.array(), update.size());
-            repeated += table.changedAt() <= lastSnapshotVersion ? update.size() : 0;
+            TableUpdate.write(out.item(), table, scratch);
+            repeated += table.changedAt() <= lastSnapshotVersion ? scratch.size() : 0;
         }
-        out.item().number(repeated).number(newVersion);
-        return new TableParts(parts, version, writtenAtMs, ids, newVersion, repeated);
+        out.item().number(version).number(defined).number(repeated);
+        return new TableParts(layers, ids, version, defined, repeated);
     }
 
     public record Loaded(Tables tables, TableParts parts) {}
 
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Update(long id, boolean packed, byte[] bytes) {
-        KeptTable applyTo(KeptTable earlier, FormatLevel level) {
-            Table definition = TableDelta.withoutBounds(earlier.unpacked().table());
-            TableState state = TableState.read(new ByteReader(bytes).at(level), definition);
-            BrokenInvariant.unless(state.schemaId() == earlier.schemaId(), "the schema of its part", state.name());
-            return packed ? PackedTable.ifSmall(state, level) : state;
-        }
-    }
-
     /** Reads what the main file has. The result reads the parts, so that the rest of the main file can be read meanwhile. */
     public static Supplier<Loaded> read(FrameReader in, PartReader files) throws IOException {
         Tables others = Tables.readAllButLive(in);
-        ByteReader head = in.item();
-        long version = head.number();
-        long writtenAtMs = head.number();
-        List<Part> parts = head.list(Part::read);
-        Set<Long> replaced = new HashSet<>(in.items(ByteReader::number));
+        List<Layer> named =
+                in.items(item -> new Layer(item.number(), item.number(), item.list(Part::read), new long[0]));
+        Set<Long> gone = new HashSet<>(in.items(ByteReader::number));
         List<KeptTable> defined = in.items(PackedTable::load);
-        defined.forEach(table -> replaced.add(table.id()));
-        Map<Long, Update> updates = new HashMap<>();
-        in.items(item -> new Update(item.number(), item.flag(), item.bytes()))
-                .forEach(update -> updates.put(update.id, update));
+        defined.forEach(table -> gone.add(table.id()));
+        Map<Long, TableUpdate> updates = new HashMap<>();
+        in.items(TableUpdate::read).forEach(update -> updates.put(update.id(), update));
         ByteReader tail = in.item();
-        long repeatedBytes = tail.number();
-        long lastSnapshotVersion = tail.number();
-        return () -> {
-            List<List<KeptTable>> stored = files.read(parts, item -> {
-                KeptTable table = PackedTable.load(item);
-                Update update = updates.get(table.id());
-                return update == null ? table : update.applyTo(table, files.level());
-            });
-            long[] ids = stored.stream()
-                    .flatMap(List::stream)
-                    .mapToLong(KeptTable::id)
-                    .sorted()
-                    .toArray();
-            List<KeptTable> live = new ArrayList<>(ids.length + defined.size());
-            stored.stream()
-                    .flatMap(List::stream)
-                    .filter(table -> !replaced.contains(table.id()))
-                    .forEach(live::add);
-            live.addAll(defined);
-            return new Loaded(
-                    others.with(LiveTables.of(live, files.runner())),
-                    new TableParts(parts, version, writtenAtMs, ids, lastSnapshotVersion, repeatedBytes));
-        };
+        TableParts listed = new TableParts(named, new long[0], tail.number(), tail.number(), tail.number());
+        return () -> listed.load(others, gone, defined, updates, files);
+    }
+
+    private Loaded load(
+            Tables others, Set<Long> gone, List<KeptTable> defined, Map<Long, TableUpdate> updates, PartReader files) {
+        Iterator<List<KeptTable>> stored = files.read(parts(), item -> {
+                    KeptTable table = PackedTable.load(item);
+                    TableUpdate update = updates.get(table.id());
+                    return update == null ? table : update.applyTo(table, files.level());
+                })
+                .iterator();
+        List<Layer> loaded = new ArrayList<>();
+        List<KeptTable> live = new ArrayList<>();
+        // By id, the schema of each table that a layer may have defined anew. A table that it created has a higher id
+        // than all before.
+        Map<Long, Long> redefined = new HashMap<>();
+        long lastId = 0;
+        for (Layer layer : layers) {
+            int first = live.size();
+            layer.parts.forEach(part -> live.addAll(stored.next()));
+            List<KeptTable> own = live.subList(first, live.size());
+            long[] ownIds = own.stream().mapToLong(KeptTable::id).toArray();
+            for (int i = 0; i < ownIds.length; i++) {
+                if (ownIds[i] <= lastId) {
+                    redefined.put(ownIds[i], own.get(i).schemaId());
+                }
+            }
+            lastId = Math.max(lastId, Arrays.stream(ownIds).max().orElse(0));
+            loaded.add(new Layer(layer.version, layer.writtenAtMs, layer.parts, ownIds));
+        }
+        live.removeIf(table -> gone.contains(table.id()) || redefined.getOrDefault(table.id(), 0L) > table.schemaId());
+        live.addAll(defined);
+        return new Loaded(
+                others.with(LiveTables.of(live, files.runner())),
+                new TableParts(loaded, idsIn(loaded), lastSnapshotVersion, definedBytes, repeatedBytes));
     }
 }
