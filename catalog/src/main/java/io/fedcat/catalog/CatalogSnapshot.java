@@ -19,15 +19,16 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
@@ -79,7 +80,7 @@ public final class CatalogSnapshot {
         BrokenInvariant.unless(level.isPresent(), HEADING.at(FormatLevel.NEWEST) + " at most", format);
         in.useLevel(level.orElseThrow());
         State state = readAfterTables(in, header.number(), Tables.read(in));
-        runner.accept(checksOf(state, name -> true));
+        runner.accept(checksOf(state, state.tables().names(), state.claims().all()));
         return new Catalog(state);
     }
 
@@ -101,18 +102,11 @@ public final class CatalogSnapshot {
         return state;
     }
 
-    /** @param inspected whether to look into the table of that name */
-    static List<Runnable> checksOf(State state, Predicate<TableName> inspected) {
+    static List<Runnable> checksOf(State state, Collection<TableName> tables, List<Claim> claims) {
         List<Runnable> checks = new ArrayList<>();
         checks.add(() -> verifyRetention(state));
-        state.tables()
-                .names()
-                .forEach(name -> checks.add(() -> {
-                    if (inspected.test(name)) {
-                        verifyTable(state, name);
-                    }
-                }));
-        state.claims().all().forEach(claim -> checks.add(() -> verifyClaim(state, claim, inspected)));
+        tables.forEach(name -> checks.add(() -> verifyTable(state, name)));
+        claims.forEach(claim -> checks.add(() -> verifyClaim(state, claim)));
         return checks;
     }
 
@@ -140,18 +134,11 @@ public final class CatalogSnapshot {
                 name);
     }
 
-    private static void verifyClaim(State state, Claim claim, Predicate<TableName> inspected) {
+    private static void verifyClaim(State state, Claim claim) {
         state.claims().verify(claim);
-        TableName name = claim.table();
+        Table table = state.tables().findTable(claim.table());
         BrokenInvariant.unless(
-                state.tables().idOf(name) != 0
-                        && (!inspected.test(name)
-                                || state.tables()
-                                        .get(name)
-                                        .table()
-                                        .find(claim.source())
-                                        .isPresent())
-                        && claim.expiresAtMs() > state.clockMs(),
+                table != null && table.find(claim.source()).isPresent() && claim.expiresAtMs() > state.clockMs(),
                 "a live claim on an attached source",
                 claim);
     }

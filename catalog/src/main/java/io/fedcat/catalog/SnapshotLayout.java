@@ -1,5 +1,7 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.claims.ClaimParts;
+import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.outcomes.OutcomeParts;
 import io.fedcat.catalog.outcomes.Outcomes;
@@ -12,8 +14,10 @@ import io.fedcat.catalog.snapshot.PartWriter;
 import io.fedcat.catalog.tables.TableParts;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,24 +30,27 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Where a node's last snapshot keeps its tables and outcomes. From format level 12 on these lie mostly in parts, which the next
+ * Where a node's last snapshot keeps its tables, claims and outcomes. From format level 12 on these lie mostly in parts, which the next
  * snapshot shares, so that it costs about what has changed. Each node has its own layout, and it is no part of the replicated state.
  */
 public final class SnapshotLayout {
     /** That of no snapshot, or of one that is all in its main file. */
     public static final SnapshotLayout NONE =
-            new SnapshotLayout(FormatLevel.OLDEST, 0, TableParts.NONE, OutcomeParts.NONE);
+            new SnapshotLayout(FormatLevel.OLDEST, 0, TableParts.NONE, ClaimParts.NONE, OutcomeParts.NONE);
 
     static final Heading HEADING = new Heading("fedcat catalog snapshot with parts, format ");
 
     private final FormatLevel level;
     private final long lastNumber;
     private final TableParts tables;
+    private final ClaimParts claims;
     private final OutcomeParts outcomes;
 
     public record Loaded(Catalog catalog, SnapshotLayout layout) {}
 
-    private SnapshotLayout(FormatLevel level, long lastNumber, TableParts tables, OutcomeParts outcomes) {
+    private SnapshotLayout(
+            FormatLevel level, long lastNumber, TableParts tables, ClaimParts claims, OutcomeParts outcomes) {
+        this.claims = claims;
         this.level = level;
         this.lastNumber = lastNumber;
         this.tables = tables;
@@ -52,9 +59,15 @@ public final class SnapshotLayout {
 
     /** The files that the snapshot needs beside its main one. */
     public List<String> partNames() {
-        return Stream.concat(tables.parts().stream(), outcomes.parts().stream())
-                .map(Part::name)
-                .toList();
+        return parts().map(Part::name).toList();
+    }
+
+    public long partBytes() {
+        return parts().mapToLong(Part::bytes).sum();
+    }
+
+    private Stream<Part> parts() {
+        return Stream.of(tables.parts(), claims.parts(), outcomes.parts()).flatMap(List::stream);
     }
 
     /**
@@ -73,14 +86,16 @@ public final class SnapshotLayout {
         FrameWriter out = new FrameWriter(main, state.level());
         out.item().text(HEADING.at(state.level())).number(state.clockMs());
         TableParts tableParts = last.tables.write(state.tables(), state.version(), state.clockMs(), files, out);
+        ClaimParts claimParts = last.claims.write(state.claims(), state.clockMs(), files, out);
         OutcomeParts outcomeParts = last.outcomes.write(state.outcomes(), files, out);
         out.item().number(files.lastNumber());
-        CatalogSnapshot.writeAfterTables(state.with(Outcomes.EMPTY), out);
-        return new SnapshotLayout(state.level(), files.lastNumber(), tableParts, outcomeParts);
+        CatalogSnapshot.writeAfterTables(state.with(Claims.EMPTY).with(Outcomes.EMPTY), out);
+        return new SnapshotLayout(state.level(), files.lastNumber(), tableParts, claimParts, outcomeParts);
     }
 
     /**
-     * Reads a snapshot of either kind, and leaves the main stream open. A packed table is checked by its checksum alone.
+     * Reads a snapshot of either kind, and leaves the main stream open. In one with parts, packed tables and their claims are checked by
+     * checksums alone.
      *
      * @param runner runs all the tasks in any order before it returns, and throws what any of them throws
      * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
@@ -104,7 +119,7 @@ public final class SnapshotLayout {
         }
     }
 
-    private record Rest(OutcomeParts.Loaded outcomes, long lastNumber, State state) {}
+    private record Rest(ClaimParts.Loaded claims, OutcomeParts.Loaded outcomes, long lastNumber, State state) {}
 
     private static Loaded read(FrameReader in, long clockMs, PartReader files) throws IOException {
         Supplier<TableParts.Loaded> loadTables = TableParts.read(in, files);
@@ -114,17 +129,29 @@ public final class SnapshotLayout {
                 .accept(List.of(
                         () -> tables.complete(loadTables.get()), () -> others.complete(readRest(in, clockMs, files))));
         Rest rest = others.join();
-        State state = rest.state.with(tables.join().tables()).with(rest.outcomes.outcomes());
-        files.runner()
-                .accept(CatalogSnapshot.checksOf(state, name -> state.tables().findPacked(name) == null));
+        State state = rest.state
+                .with(tables.join().tables())
+                .with(rest.claims.claims())
+                .with(rest.outcomes.outcomes());
+        List<TableName> unpacked = state.tables().unpackedNames();
+        List<Claim> claims = unpacked.stream()
+                .flatMap(name -> state.claims().on(name).stream())
+                .toList();
+        files.runner().accept(CatalogSnapshot.checksOf(state, unpacked, claims));
         return new Loaded(
                 new Catalog(state),
-                new SnapshotLayout(state.level(), rest.lastNumber, tables.join().parts(), rest.outcomes.parts()));
+                new SnapshotLayout(
+                        state.level(),
+                        rest.lastNumber,
+                        tables.join().parts(),
+                        rest.claims.parts(),
+                        rest.outcomes.parts()));
     }
 
     private static Rest readRest(FrameReader in, long clockMs, PartReader files) {
         try {
             return new Rest(
+                    ClaimParts.read(in, clockMs, files),
                     OutcomeParts.read(in, files),
                     in.item().number(),
                     CatalogSnapshot.readAfterTables(in, clockMs, Tables.EMPTY));

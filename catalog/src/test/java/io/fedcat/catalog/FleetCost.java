@@ -13,6 +13,7 @@ import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.TableName;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ final class FleetCost {
 
     private final FleetWriters writers;
 
-    private FleetCost(int tables) {
+    FleetCost(int tables) {
         long began = System.nanoTime();
-        writers = new FleetWriters(tables, request -> apply(List.of(command(request))));
+        writers = new FleetWriters(tables, this::send);
         System.out.printf("created %d tables in %.1f s%n", catalog.tableCount(), (System.nanoTime() - began) / 1e9);
     }
 
@@ -59,7 +60,19 @@ final class FleetCost {
         System.out.printf("heap, the writers' own included: %d bytes a table%n", heap / cost.catalog.tableCount());
     }
 
-    private void commits() {
+    Catalog catalog() {
+        return catalog;
+    }
+
+    TableName quietName() {
+        return writers.anyName();
+    }
+
+    Receipt send(Request<?> request) {
+        return apply(List.of(command(request)));
+    }
+
+    void commits() {
         long collectingMs = collectingMs();
         long nanos = 0;
         long bytes = 0;

@@ -11,8 +11,12 @@ import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.Lineage;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.RenewClaims;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
@@ -109,6 +113,38 @@ class SnapshotLayoutTest {
         }
         assertThat(mostParts).isGreaterThan(1);
         assertThat(disk.files).doesNotContainKey("tables-1");
+    }
+
+    @Test
+    void claimsAreWrittenOnceHoweverOftenTheyAreRenewed() throws IOException {
+        createMany();
+        List<Long> tokens = IntStream.range(0, TABLES).mapToObj(this::claim).toList();
+        disk.write(f.catalog);
+        List<String> parts = disk.layout.partNames();
+
+        f.tick(1000);
+        f.submit(new RenewClaims(tokens.subList(100, TABLES)));
+        f.submit(new ReleaseClaim(tokens.get(500)));
+        claim(600);
+        f.tick(Fixture.TTL_MS - 500);
+        disk.write(f.catalog);
+
+        assertThat(f.catalog.claimCount()).isEqualTo(TABLES - 101);
+        assertThat(disk.layout.partNames()).isEqualTo(parts).contains("claims-2");
+        assertLoadsWhole();
+        disk.layout = disk.read().layout();
+        f.tick(1000);
+        disk.write(f.catalog);
+        assertThat(disk.layout.partNames()).containsExactly("tables-1");
+        assertLoadsWhole();
+    }
+
+    private long claim(int table) {
+        return f.submit(new AcquireClaim(
+                        name(table), "log", ClaimKind.WRITE, LaneSet.NONE, "tester", Fixture.TTL_MS, true))
+                .orThrow()
+                .claim()
+                .token();
     }
 
     @Test

@@ -30,7 +30,9 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -157,6 +159,50 @@ class SnapshotsIT {
         assertThat(asked.tables("many", null, 1000).join().tables())
                 .hasSize(1000)
                 .isEqualTo(client.tables("many", null, 1000).join().tables());
+    }
+
+    @Test
+    void aLargeCatalogKeepsItsLogThroughManySnapshots() throws IOException {
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(20));
+        FedcatClient client = testbed.client(cluster);
+        List<ColumnSpec> columns = IntStream.range(0, 500)
+                .mapToObj(i -> new ColumnSpec("c".repeat(100) + i, ColumnType.parse("long"), i == 0))
+                .toList();
+        for (int first = 0; first < 200; first += 10) {
+            List<Change> wide = IntStream.range(first, first + 10)
+                    .<Change>mapToObj(i -> new CreateTable(
+                            new TableName("wide", "t" + i), columns, List.of(SourceSpec.log("log", "/log" + i, 1))))
+                    .toList();
+            client.submit(new Commit("maker", wide)).join().orThrow();
+        }
+        LocalNode absent = cluster.followers().get(0);
+        LocalNode leader = cluster.leader();
+        // The first of these may still have the tables in its main file. The last drops all that the follower has.
+        for (int i = 0; i < 3; i++) {
+            client.submit(new RenewClaims(List.of(1L))).join();
+            eventually("a snapshot is written")
+                    .ignoreExceptions()
+                    .until(() -> client.cluster().snapshot(leader.url()).join() != null);
+        }
+        absent.awaitServing();
+        absent.kill();
+        long missedFrom = firstLogIndex(leader);
+        Set<String> snapshots = new HashSet<>();
+        eventually("the leader writes four more").until(() -> {
+            client.submit(new RenewClaims(List.of(1L))).join();
+            try (Stream<Path> all = Files.list(leader.dataDir().resolve("snapshots"))) {
+                all.map(Path::toString).forEach(snapshots::add);
+            }
+            return snapshots.size() > 6;
+        });
+
+        assertThat(firstLogIndex(leader)).isEqualTo(missedFrom);
+        leader.kill();
+        leader.start();
+        absent.start();
+        cluster.nodes().forEach(LocalNode::awaitServing);
+        assertThat(testbed.client(absent).tables("wide", null, 1000).join().tables())
+                .hasSize(200);
     }
 
     private static Path tablesInNewSnapshot(FedcatClient client, LocalNode node) throws IOException {

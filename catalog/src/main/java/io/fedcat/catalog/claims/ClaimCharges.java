@@ -2,6 +2,7 @@ package io.fedcat.catalog.claims;
 
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.model.claim.Claim;
+import java.util.List;
 import java.util.Objects;
 
 /** The memory that claims take, by the namespaces that they are on, and by the principals that hold them. */
@@ -9,6 +10,14 @@ record ClaimCharges(Shares byNamespace, Shares byPrincipal) {
     static final ClaimCharges NONE = new ClaimCharges(Shares.NONE, Shares.NONE);
 
     private static final long CLAIM_BYTES = 400;
+
+    static ClaimCharges of(List<Claim> claims) {
+        ClaimCharges charges = NONE;
+        for (Claim claim : claims) {
+            charges = charges.plus(claim);
+        }
+        return charges;
+    }
 
     ClaimCharges plus(Claim claim) {
         return changed(claim, bytesOf(claim));

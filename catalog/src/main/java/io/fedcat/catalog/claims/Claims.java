@@ -24,7 +24,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -204,21 +207,25 @@ public final class Claims {
         for (Long token : tokens) {
             Held held = changed.get(token);
             if (held != null) {
-                Claim old = held.claim;
-                Claim renewed = new Claim(
-                        token,
-                        old.table(),
-                        old.source(),
-                        old.kind(),
-                        old.lanes(),
-                        old.holder(),
-                        old.ttlMs(),
-                        clockMs + old.ttlMs(),
-                        old.principal());
+
+                Claim renewed = expiringAt(held.claim, clockMs + held.claim.ttlMs());
                 changed.set(token, new Held(renewed, held.look));
             }
         }
         return new Claims(changed.build(), looks, byLane, lastToken, charges);
+    }
+
+    static Claim expiringAt(Claim old, long expiresAtMs) {
+        return new Claim(
+                old.token(),
+                old.table(),
+                old.source(),
+                old.kind(),
+                old.lanes(),
+                old.holder(),
+                old.ttlMs(),
+                expiresAtMs,
+                old.principal());
     }
 
     public Claims release(long token) {
@@ -283,23 +290,26 @@ public final class Claims {
 
     public static Claims read(FrameReader in) throws IOException {
         long lastToken = in.item().number();
-        List<Claim> claims = in.items(Values::readClaim);
-        HashTrie.Editor<Long, Held> byToken = HashTrie.<Long, Held>empty().edit();
-        List<Look> looks = new ArrayList<>(claims.size());
-        ClaimCharges charges = ClaimCharges.NONE;
-        for (Claim claim : claims) {
-            BrokenInvariant.unless(byToken.get(claim.token()) == null, "each token once", claim);
-            Look look = Look.at(claim);
-            byToken.set(claim.token(), new Held(claim, look));
-            looks.add(look);
-            charges = charges.plus(claim);
-        }
-        return new Claims(
-                byToken.build(),
-                InOrder.treeOf(looks, Comparator.naturalOrder()),
-                LaneIndex.of(claims),
-                lastToken,
-                charges);
+        return of(in.items(Values::readClaim), lastToken, tasks -> tasks.forEach(Runnable::run));
+    }
+
+    /** @param runner runs all the tasks in any order before it returns */
+    static Claims of(List<Claim> claims, long lastToken, Consumer<List<Runnable>> runner) {
+        List<Look> looks = claims.stream().map(Look::at).toList();
+        HashTrie.Editor<Long, Held> byToken = EMPTY.byToken.edit();
+        CompletableFuture<TreePSet<Look>> inOrder = new CompletableFuture<>();
+        CompletableFuture<LaneIndex> byLane = new CompletableFuture<>();
+        CompletableFuture<ClaimCharges> charges = new CompletableFuture<>();
+        runner.accept(List.of(
+                () -> IntStream.range(0, claims.size()).forEach(i -> {
+                    Claim claim = claims.get(i);
+                    BrokenInvariant.unless(byToken.get(claim.token()) == null, "each token once", claim);
+                    byToken.set(claim.token(), new Held(claim, looks.get(i)));
+                }),
+                () -> inOrder.complete(InOrder.treeOf(looks, Comparator.naturalOrder())),
+                () -> byLane.complete(LaneIndex.of(claims)),
+                () -> charges.complete(ClaimCharges.of(claims))));
+        return new Claims(byToken.build(), inOrder.join(), byLane.join(), lastToken, charges.join());
     }
 
     /** Checks what {@link #read} does not. */

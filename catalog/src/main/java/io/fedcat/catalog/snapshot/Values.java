@@ -8,6 +8,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.TableName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The binary forms of the model's values that occur in several parts of a snapshot. */
@@ -33,11 +34,18 @@ public final class Values {
                 TableName.read(in),
                 in.commonText(),
                 ClaimKind.valueOf(in.commonText()),
-                new LaneSet(in.list(run -> new LaneSet.Run(readLane(run), readLane(run)))),
+                readLanes(in),
                 in.commonText(),
                 in.number(),
                 in.number(),
                 readPrincipal(in));
+    }
+
+    private static LaneSet readLanes(ByteReader in) {
+        List<LaneSet.Run> runs = in.list(run -> new LaneSet.Run(readLane(run), readLane(run)));
+        return runs.size() == 1 && runs.get(0).first() == 0
+                ? LaneSet.first(runs.get(0).last() + 1)
+                : new LaneSet(runs);
     }
 
     public static void writePin(ByteWriter out, Pin pin) {

@@ -8,7 +8,6 @@ import io.fedcat.catalog.snapshot.PartWriter;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,9 +36,6 @@ public final class TableParts {
     private static final int LEAST_TABLES = 1000;
 
     private static final long LEAST_BYTES = 1 << 20;
-
-    /** Nothing reads a part while its node runs, so this is how long damage to one can wait for the next start. */
-    private static final long LONGEST_LIFE_MS = Duration.ofHours(1).toMillis();
 
     /** @param ids of its tables */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -106,7 +102,7 @@ public final class TableParts {
         return !layers.isEmpty()
                 && (layers.stream().mapToLong(layer -> layer.ids.length).sum() > 2L * tables.size() + LEAST_TABLES
                         || repeatedBytes >= Math.max(LEAST_BYTES, bytes())
-                        || clockMs - layers.get(0).writtenAtMs >= LONGEST_LIFE_MS);
+                        || clockMs - layers.get(0).writtenAtMs >= Part.LONGEST_LIFE_MS);
     }
 
     private record Changes(List<Long> dropped, List<KeptTable> defined, List<KeptTable> updated) {}

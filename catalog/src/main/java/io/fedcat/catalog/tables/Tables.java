@@ -105,6 +105,16 @@ public final class Tables {
         });
     }
 
+    public List<TableName> unpackedNames() {
+        List<TableName> names = new ArrayList<>();
+        live.byName().forEach((name, table) -> {
+            if (table instanceof TableState) {
+                names.add(name);
+            }
+        });
+        return names;
+    }
+
     /** The names of the tables that have a log of this identity, and rarely of others. */
     public Set<TableName> perhapsWithLog(String identity) {
         return live.logUsers().perhapsOf(identity);

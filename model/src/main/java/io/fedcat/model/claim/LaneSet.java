@@ -19,6 +19,11 @@ public record LaneSet(List<Run> runs) {
     @Omittable.Empty
     public static final LaneSet NONE = new LaneSet(List.of());
 
+    /** Nearly all of a million claims are on one of these. */
+    private static final List<LaneSet> FIRST_FEW = IntStream.rangeClosed(0, 64)
+            .mapToObj(count -> count == 0 ? NONE : new LaneSet(List.of(new Run(0, count - 1))))
+            .toList();
+
     private static final Pattern RUN = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
 
     /** The lanes from {@code first} to {@code last}, both included. */
@@ -56,7 +61,9 @@ public record LaneSet(List<Run> runs) {
 
     /** The lanes from 0 up to, but not including, {@code count}. */
     public static LaneSet first(int count) {
-        return count == 0 ? NONE : new LaneSet(List.of(new Run(0, count - 1)));
+        return count >= 0 && count < FIRST_FEW.size()
+                ? FIRST_FEW.get(count)
+                : new LaneSet(List.of(new Run(0, count - 1)));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

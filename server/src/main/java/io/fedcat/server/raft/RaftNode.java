@@ -108,9 +108,10 @@ public final class RaftNode {
         NodeOptions options = new RaftClient.Options(outbox, timeouts, newcomer);
         options.setRaftOptions(tuning);
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
-        options.setFsm(new StateMachineDriver(
-                machine, skipList, history, files, snapshots, node, disk, outbox, config.snapshotEvery()));
-        options.setServiceFactory(new Stores(config.member(), disk, gate, snapshots));
+        StateMachineDriver driver = new StateMachineDriver(
+                machine, skipList, history, files, snapshots, node, disk, outbox, config.snapshotEvery());
+        options.setFsm(driver);
+        options.setServiceFactory(new Stores(config.member(), disk, gate, snapshots, driver.readAhead()));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());
         options.setRaftMetaUri(directory.subdirectory(TERM).toString());
@@ -121,6 +122,7 @@ public final class RaftNode {
             throw new DamagedDataException("the log or the snapshot in " + config.dataDir(), null);
         }
         HaltingExceptionHandler.install(node);
+        driver.logKeeper().install(node);
         raiseTermToThatOfLog((NodeImpl) node, disk);
         return new RaftNode(
                 node,

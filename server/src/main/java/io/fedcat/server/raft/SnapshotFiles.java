@@ -79,6 +79,11 @@ final class SnapshotFiles {
         }
     }
 
+    /** Those of the last snapshot. */
+    long partBytes() {
+        return layout.partBytes();
+    }
+
     /** The next snapshot does not share these. */
     void foundDamaged(List<String> names) {
         damaged.addAll(names);

@@ -40,6 +40,7 @@ final class SnapshotSchedule {
 
     private long commands;
     private long bytes;
+    private long bytesSinceDrop;
     private long applyNanos;
     private long beganNanos;
 
@@ -47,6 +48,7 @@ final class SnapshotSchedule {
     private double stagger;
 
     private volatile long snapshotBytes;
+    private volatile long partBytes;
     private volatile long restNanos;
 
     SnapshotSchedule(long snapshotEvery, RandomGenerator chance, long nowNanos) {
@@ -58,6 +60,7 @@ final class SnapshotSchedule {
     void applied(int entryCommands, int entryBytes, long tookNanos) {
         commands += entryCommands;
         bytes += entryBytes;
+        bytesSinceDrop += entryBytes;
         applyNanos += tookNanos;
     }
 
@@ -70,14 +73,24 @@ final class SnapshotSchedule {
         stagger = chance.nextDouble(1, 1.25);
     }
 
-    /** Any thread may tell it the size of the last snapshot, without the files that the next may share. */
-    void stored(long sizeBytes) {
+    /** Any thread may tell it the sizes of the last snapshot's main file and of its parts. */
+    void stored(long sizeBytes, long sharedBytes) {
+        partBytes = sharedBytes;
         snapshotBytes = sizeBytes;
     }
 
     /** Likewise, the processor time that it took. */
     void cost(long nanos) {
         restNanos = Math.min(LONGEST_REST_NANOS, GAP_IN_COSTS * (nanos - FREE_NANOS));
+    }
+
+    /** Whether a follower that has missed the log since it was last dropped would still fetch that sooner than the parts. */
+    boolean isLogShort() {
+        return partBytes > SMALL_SNAPSHOT_BYTES && bytesSinceDrop < partBytes / SNAPSHOT_TO_LOG;
+    }
+
+    void logDropped() {
+        bytesSinceDrop = 0;
     }
 
     /**

@@ -52,6 +52,8 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final DiskState disk;
     private final RaftOutbox outbox;
     private final SnapshotSchedule schedule;
+    private final LogKeeper logKeeper = new LogKeeper();
+    private final ReadAhead readAhead = new ReadAhead();
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
 
@@ -60,6 +62,9 @@ final class StateMachineDriver extends StateMachineAdapter {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-results", true));
 
     private Set<PeerId> committedVoters = Set.of();
+
+    /** Whether the schedule has asked for the next snapshot. One that an operator asks for always drops the log. */
+    private boolean scheduled;
 
     StateMachineDriver(
             ReplicatedCatalog machine,
@@ -82,6 +87,14 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.schedule = new SnapshotSchedule(snapshotEvery, new Random(), System.nanoTime());
     }
 
+    ReadAhead readAhead() {
+        return readAhead;
+    }
+
+    LogKeeper logKeeper() {
+        return logKeeper;
+    }
+
     @Override
     public void onApply(Iterator entries) {
         for (; entries.hasNext(); entries.next()) {
@@ -98,6 +111,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         long now = System.nanoTime();
         if (schedule.isDue(now) && !(outbox.isSendingSnapshot() && schedule.mayWaitForFollower())) {
             schedule.begun(now);
+            scheduled = true;
             snapshotThread.execute(() -> node.snapshot(unused -> {}));
         }
     }
@@ -110,7 +124,11 @@ final class StateMachineDriver extends StateMachineAdapter {
         if (skipList.concerns(entry.getIndex(), entry.getData())) {
             commands = skipList.commandsOf(entry.getIndex(), entry.getData());
         } else {
-            commands = Entries.decode(entry.getData(), own == null ? List.of() : own.parsed());
+            commands = Entries.decode(
+                    entry.getData(),
+                    own == null
+                            ? readAhead.take(entry.getIndex(), disk.position().index())
+                            : own.parsed());
         }
         if (Entries.confirmsVoters(entry.getData())) {
             machine.votersChanged();
@@ -143,6 +161,12 @@ final class StateMachineDriver extends StateMachineAdapter {
     /** The catalog is an immutable value, so another thread can write it out while entries go on being applied. */
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        boolean keepLog = scheduled && schedule.isLogShort();
+        scheduled = false;
+        logKeeper.keep(keepLog);
+        if (!keepLog) {
+            schedule.logDropped();
+        }
         Applied applied = machine.applied();
         CompletableFuture<Map<String, Integer>> historyFiles =
                 history.linkInto(Path.of(writer.getPath()), applied.catalog());
@@ -153,7 +177,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                 ThreadMXBean threads = ManagementFactory.getThreadMXBean();
                 long beganNanos = threads.getCurrentThreadCpuTime();
                 files.write(applied, writer, store);
-                schedule.stored(Files.size(file));
+                schedule.stored(Files.size(file), files.partBytes());
                 schedule.cost(threads.getCurrentThreadCpuTime() - beganNanos);
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
@@ -171,8 +195,9 @@ final class StateMachineDriver extends StateMachineAdapter {
                 throw new IOException("It ends at entry %s, but the log begins only at %s."
                         .formatted(meta.getLastIncludedIndex(), disk.firstIndex()));
             }
-            schedule.stored(Files.size(file));
+            logKeeper.keep(false);
             Applied loaded = files.load(meta.getLastIncludedIndex(), file);
+            schedule.stored(Files.size(file), files.partBytes());
             machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),

@@ -24,8 +24,10 @@ final class Stores extends DefaultJRaftServiceFactory {
     private final DiskState disk;
     private final RejoinGate gate;
     private final SnapshotStore snapshots;
+    private final ReadAhead readAhead;
 
-    Stores(Member self, DiskState disk, RejoinGate gate, SnapshotStore snapshots) {
+    Stores(Member self, DiskState disk, RejoinGate gate, SnapshotStore snapshots, ReadAhead readAhead) {
+        this.readAhead = readAhead;
         this.self = self;
         this.disk = disk;
         this.gate = gate;
@@ -35,7 +37,9 @@ final class Stores extends DefaultJRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String path, RaftOptions options) {
         try {
-            return new LogStore(new SegmentLog(Path.of(path), SEGMENT_BYTES), disk);
+            SegmentLog log = new SegmentLog(Path.of(path), SEGMENT_BYTES);
+            readAhead.readFrom(log);
+            return new LogStore(log, disk);
         } catch (ShortLogException e) {
             throw Halt.because(String.valueOf(e.getMessage()), e::remedy, null);
         } catch (IOException e) {

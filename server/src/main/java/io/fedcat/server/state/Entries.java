@@ -94,6 +94,13 @@ public final class Entries {
         };
     }
 
+    /** What {@link #decode} can be given, from any thread. */
+    public static List<Submission> submissionsOf(ByteBuffer entry) {
+        return requestsOf(entry).stream()
+                .map(request -> Submission.decode(request.submission()))
+                .toList();
+    }
+
     /** The clients' requests in an entry, not yet parsed. A command of the leader's own has none. */
     static List<LoggedRequest> requestsOf(ByteBuffer entry) {
         ByteReader in = afterFormat(entry);

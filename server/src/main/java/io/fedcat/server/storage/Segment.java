@@ -38,6 +38,8 @@ final class Segment {
     private byte[] window = {};
 
     private int windowStart;
+    private byte[] otherWindow = new byte[0];
+    private int otherWindowStart;
 
     /** Opens or creates the file, and takes in its records up to the first that is not whole. */
     Segment(Path directory, long firstIndex) throws IOException {
@@ -113,6 +115,7 @@ final class Segment {
         synchronized (this) {
             count = (int) (index - firstIndex);
             window = new byte[0];
+            otherWindow = window;
             file.setLength(bytes());
         }
         file.getFD().sync();
@@ -141,6 +144,9 @@ final class Segment {
 
     private ByteBuffer bytesBetween(int start, int end) throws IOException {
         if (start < windowStart || end > windowStart + window.length) {
+            swapWindows();
+        }
+        if (start < windowStart || end > windowStart + window.length) {
             byte[] read = new byte[Math.max(end - start, Math.min(READ_AHEAD_BYTES, bytes() - start))];
             file.seek(start);
             file.readFully(read);
@@ -148,6 +154,16 @@ final class Segment {
             windowStart = start;
         }
         return ByteBuffer.wrap(window, start - windowStart, end - start);
+    }
+
+    /** Two threads often read on from two places, and each would drop what the other has read ahead. */
+    private void swapWindows() {
+        byte[] bytes = window;
+        int start = windowStart;
+        window = otherWindow;
+        windowStart = otherWindowStart;
+        otherWindow = bytes;
+        otherWindowStart = start;
     }
 
     private void endsAt(int offset) {

@@ -14,7 +14,7 @@ class SnapshotScheduleTest {
     /** Commits of 600 bytes that take 15 µs each, one to an entry. */
     private static long commitsUntilDue(long snapshotEvery, long snapshotBytes, long perSecond, int seed) {
         SnapshotSchedule schedule = new SnapshotSchedule(snapshotEvery, new Random(seed * 7919L), 0);
-        schedule.stored(snapshotBytes);
+        schedule.stored(snapshotBytes, 0);
         long commits = 0;
         while (!schedule.isDue(commits * SECOND / perSecond)) {
             schedule.applied(1, 600, 15_000);
