@@ -163,7 +163,8 @@ class SnapshotsIT {
 
     @Test
     void aLargeCatalogKeepsItsLogThroughManySnapshots() throws IOException {
-        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(20));
+        LocalCluster cluster =
+                testbed.cluster(builder -> builder.nodes(3).snapshotEvery(20).heap("1200m"));
         FedcatClient client = testbed.client(cluster);
         List<ColumnSpec> columns = IntStream.range(0, 500)
                 .mapToObj(i -> new ColumnSpec("c".repeat(100) + i, ColumnType.parse("long"), i == 0))
@@ -201,6 +202,11 @@ class SnapshotsIT {
         leader.start();
         absent.start();
         cluster.nodes().forEach(LocalNode::awaitServing);
+        // The parts are large enough to be fetched several pieces at a time.
+        absent.kill();
+        absent.wipe();
+        absent.start();
+        absent.awaitServing();
         assertThat(testbed.client(absent).tables("wide", null, 1000).join().tables())
                 .hasSize(200);
     }

@@ -16,6 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +32,13 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDownload extends SnapshotCopier {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
 
+    private static final ThreadFactory THREADS = new DefaultThreadFactory("fedcat-snapshot-download", true);
+
     private final SnapshotStore store;
     private final SnapshotSender sender;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private volatile @Nullable SnapshotReader copied;
+    private @Nullable FutureTask<Path> storing;
 
     SnapshotDownload(SnapshotStore store, SnapshotSender sender) {
         this.store = store;
@@ -41,9 +47,7 @@ final class SnapshotDownload extends SnapshotCopier {
 
     @Override
     public void start() {
-        new DefaultThreadFactory("fedcat-snapshot-download", true)
-                .newThread(this::run)
-                .start();
+        THREADS.newThread(this::run).start();
     }
 
     /** An attempt that has all its files goes on to its end, so that the library loads whatever has replaced the snapshot. */
@@ -117,21 +121,53 @@ final class SnapshotDownload extends SnapshotCopier {
                     download(description, name, file);
                 }
             }
+        } finally {
+            awaitStored();
         }
         DataDirectory.sync(directory);
     }
 
+    /** Each file is synced and checked while the next is fetched. */
     private void download(SnapshotDescription description, String name, Path file) throws Failure, IOException {
         Path part = file.resolveSibling(name + ".part");
-        try (FileOutputStream out = new FileOutputStream(part.toFile())) {
+        FileOutputStream out = new FileOutputStream(part.toFile());
+        try {
             sender.fetch(name, out);
+            awaitStored();
+        } catch (Failure | IOException e) {
+            out.close();
+            throw e;
+        }
+        storing = new FutureTask<>(() -> store(description, name, out, part, file));
+        THREADS.newThread(storing).start();
+    }
+
+    private static Path store(
+            SnapshotDescription description, String name, FileOutputStream written, Path part, Path file)
+            throws Failure, IOException {
+        try (written) {
             // Linux reports a failed write only once, so it must be this sync that is heeded.
-            out.getFD().sync();
+            written.getFD().sync();
         }
         if (!description.readsAsListed(name, part)) {
             throw new Failure(SnapshotSender.DAMAGED, "its file " + name + " fails its checksum");
         }
-        Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+        return Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private void awaitStored() throws Failure, IOException {
+        FutureTask<Path> last = storing;
+        storing = null;
+        try {
+            if (last != null) {
+                last.get();
+            }
+        } catch (ExecutionException | InterruptedException e) {
+            if (e.getCause() instanceof Failure failure) {
+                throw failure;
+            }
+            throw new IOException("One of its files cannot be stored.", e);
+        }
     }
 
     private SnapshotReader install(SnapshotDescription description) throws IOException {

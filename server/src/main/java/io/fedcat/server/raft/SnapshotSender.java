@@ -12,6 +12,8 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.util.Endpoint;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /** The leader that offers a snapshot, as the follower that copies it sees it. One thread fetches, and any may cancel. */
@@ -22,6 +24,17 @@ final class SnapshotSender {
     private static final int TIMEOUT_MS = 10_000;
     private static final int TRIES = 3;
     private static final long RETRY_PAUSE_MS = 1000;
+
+    /** So many pieces are asked for at once, but only over a link that has been quick for a while, or they would time out together. */
+    private static final int MOST_UNDER_WAY = Runtime.getRuntime().maxMemory() < (1 << 30) ? 1 : 4;
+
+    private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
+    private static final int LEAST_QUICK_PIECES = 8;
+
+    private record Asked(
+            GetFileRequest request,
+            CompletableFuture<Status> answered,
+            RpcResponseClosureAdapter<GetFileResponse> reply) {}
 
     /** Ends an attempt to copy, through no fault of this node's disk. */
     static final class Failure extends Exception {
@@ -39,6 +52,7 @@ final class SnapshotSender {
     private final Endpoint endpoint;
     private final long readerId;
 
+    private int quickPieces;
     private volatile boolean cancelled;
     private volatile CompletableFuture<Status> awaited = new CompletableFuture<>();
 
@@ -59,16 +73,27 @@ final class SnapshotSender {
 
     /** @throws IOException only from {@code out} */
     void fetch(String file, OutputStream out) throws Failure, IOException {
+        Deque<Asked> underWay = new ArrayDeque<>();
         long offset = 0;
         GetFileResponse piece;
         do {
-            piece = fetchPiece(GetFileRequest.newBuilder()
-                    .setReaderId(readerId)
-                    .setFilename(file)
-                    .setOffset(offset)
-                    .setCount(RaftNode.BYTES_PER_MESSAGE)
-                    .setReadPartly(true)
-                    .build());
+            int wanted = offset > 0 && quickPieces >= LEAST_QUICK_PIECES ? MOST_UNDER_WAY : 1;
+            while (underWay.size() < wanted) {
+                underWay.add(ask(GetFileRequest.newBuilder()
+                        .setReaderId(readerId)
+                        .setFilename(file)
+                        .setOffset(offset + (long) underWay.size() * RaftNode.BYTES_PER_MESSAGE)
+                        .setCount(RaftNode.BYTES_PER_MESSAGE)
+                        .setReadPartly(true)
+                        .build()));
+            }
+            long beganNanos = System.nanoTime();
+            piece = awaitPiece(underWay.remove());
+            boolean full = piece.getData().size() == RaftNode.BYTES_PER_MESSAGE;
+            quickPieces = System.nanoTime() - beganNanos > QUICK_NANOS ? 0 : quickPieces + (full ? 1 : 0);
+            if (!full) {
+                underWay.clear();
+            }
             piece.getData().writeTo(out);
             offset += piece.getData().size();
         } while (!piece.getEof());
@@ -87,19 +112,13 @@ final class SnapshotSender {
     }
 
     /** It tries again after a lost message, since the next attempt would begin the file anew. */
-    private GetFileResponse fetchPiece(GetFileRequest request) throws Failure {
+    private GetFileResponse awaitPiece(Asked first) throws Failure {
+        GetFileRequest request = first.request;
         for (int tries = 1; ; tries++) {
-            CompletableFuture<Status> answered = new CompletableFuture<>();
-            RpcResponseClosureAdapter<GetFileResponse> reply = new RpcResponseClosureAdapter<>() {
-                @Override
-                public void run(Status status) {
-                    answered.complete(status);
-                }
-            };
-            network.getFile(endpoint, request, TIMEOUT_MS, reply);
-            Status status = await(answered);
+            Asked asked = tries == 1 ? first : ask(request);
+            Status status = await(asked.answered);
             if (status.isOk()) {
-                return reply.getResponse();
+                return asked.reply.getResponse();
             }
             if (status.getRaftError() == RaftError.EIO) {
                 throw new Failure(DAMAGED, "it cannot read its file " + request.getFilename());
@@ -110,6 +129,18 @@ final class SnapshotSender {
             }
             await(new CompletableFuture<Status>().completeOnTimeout(status, RETRY_PAUSE_MS, MILLISECONDS));
         }
+    }
+
+    private Asked ask(GetFileRequest request) {
+        CompletableFuture<Status> answered = new CompletableFuture<>();
+        RpcResponseClosureAdapter<GetFileResponse> reply = new RpcResponseClosureAdapter<>() {
+            @Override
+            public void run(Status status) {
+                answered.complete(status);
+            }
+        };
+        network.getFile(endpoint, request, TIMEOUT_MS, reply);
+        return new Asked(request, answered, reply);
     }
 
     private Status await(CompletableFuture<Status> event) throws Failure {
