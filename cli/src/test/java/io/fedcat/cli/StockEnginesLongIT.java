@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.client.PinnedCut;
 import io.fedcat.local.Directories;
 import io.fedcat.local.Exits;
 import io.fedcat.local.LocalCluster;
@@ -24,7 +25,11 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
@@ -45,6 +50,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,6 +100,7 @@ class StockEnginesLongIT {
                 stopped = true;
                 steps.get();
                 checkLookupsByUuid(client, stores, dir, s3.location() + "/keys");
+                checkDeadRows(client, stores, dir, s3.location() + "/edited");
                 checkAValueThatDoesNotFit(client, stores, dir, s3.location() + "/misfits");
                 checkWhatEnginesWouldMisread(client, stores, dir, s3.location() + "/zeros");
             }
@@ -216,6 +223,67 @@ class StockEnginesLongIT {
                         "SELECT count(*) FROM fedcat.%s WHERE %s".formatted(name, engine.equalsUuid("id", key))))
                 .as("the rows that %s found for %s", engine, key)
                 .isEqualTo("1")));
+    }
+
+    /** Rows die in a folded file, in a loose one and in the log. An engine would ignore a vector that is numbered below its file. */
+    private void checkDeadRows(FedcatClient client, Stores stores, Path dir, String files) throws Exception {
+        TableName name = TableName.parse("port.edited");
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                name,
+                                List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
+                                List.of(
+                                        SourceSpec.log(
+                                                "log", dir.resolve("edited").toString(), 1),
+                                        SourceSpec.files("files", files)))))
+                .join()
+                .orThrow();
+        WorkerContext context = WorkerContext.of(client, stores, name, "test");
+        for (int part = 0; part < 3; part++) {
+            new Ingester(context, "log")
+                    .write(LongStream.range(10 * part, 10 * part + 10)
+                            .mapToObj(id -> Map.of("id", id))
+                            .toList());
+            if (part < 2) {
+                try (Mover mover = new Mover(
+                        context,
+                        Route.of("log", "files").every(Duration.ZERO),
+                        InstantSource.fixed(Instant.now().plusSeconds(1)))) {
+                    mover.drain();
+                }
+            }
+            if (part == 0) {
+                try (Folder folder = new Folder(context, "files", Duration.ZERO, Folder.DEFAULT_TARGET_BYTES)) {
+                    folder.drain();
+                }
+            }
+        }
+        long sum = sumBelow(30);
+        for (int edit = 0; edit < 2; edit++) {
+            PinnedCut cut = client.cut(name).join();
+            RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
+            for (long id = 9 * edit; id < 30; id += 10) {
+                changes.kill(new Origin("log", 0, id));
+                sum -= id;
+            }
+            changes.add(List.of(100L + edit));
+            sum += 100 + edit;
+            new Editor(context).apply(changes::build);
+            long rows = 28 - 2 * edit;
+            long ids = sum;
+            onAll(engine -> {
+                assertThat(numbers(engine.run("SELECT count(*), sum(id) FROM fedcat.port.edited")))
+                        .as("%s", engine)
+                        .isEqualTo(numbers(rows, ids));
+                assertThat(numbers(engine.run("SELECT count(*), min(id) FROM fedcat.port.edited")))
+                        .as("%s, which could answer from the manifests", engine)
+                        .isEqualTo(numbers(rows, 1));
+                assertThat(engine.run("SELECT count(*) FROM fedcat.port.edited WHERE id = 20"))
+                        .as("%s", engine)
+                        .isEqualTo("0");
+            });
+        }
     }
 
     /** The front gives such a column a page that cannot be decoded, which no engine may take for nulls. */

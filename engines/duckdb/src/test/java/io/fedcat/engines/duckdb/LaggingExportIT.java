@@ -11,13 +11,17 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.iceberg.SnapshotExporter;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.salvage.TableSalvager;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,13 +29,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.apache.avro.file.DataFileReader;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.generic.GenericRecord;
+import java.util.stream.IntStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -63,7 +75,7 @@ class LaggingExportIT {
         long next = 0;
         for (int step = 0; step < 80; step++) {
             times.add(Instant.now());
-            int choice = random.nextInt(20);
+            int choice = random.nextInt(23);
             history.add(Integer.toString(choice));
             if (choice < 8) {
                 long from = next;
@@ -79,6 +91,8 @@ class LaggingExportIT {
             } else if (choice == 18) {
                 Table cut = table.cut().table();
                 CATALOG.stores().cache(cut).render(cut);
+            } else if (choice > 19) {
+                editAny(table, random, choice == 20 ? next++ : -1);
             } else if (random.nextBoolean()) {
                 table.alter(new SchemaEdit.Add("c" + step, ColumnType.parse("int"), false));
             }
@@ -135,47 +149,89 @@ class LaggingExportIT {
         }
     }
 
-    /** Returns the paths of the snapshot's data files. */
+    /** @param added the id of a row to add, if it is not negative */
+    private void editAny(TestTable table, Random random, long added) {
+        Cut cut = table.cut();
+        RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
+        TableScan.of(cut.table()).rows(CATALOG.stores()).toList().stream()
+                .filter(row -> random.nextInt(30) == 0)
+                .forEach(row -> changes.kill(row.origin()));
+        if (added >= 0) {
+            changes.add(Arrays.asList(Arrays.copyOf(
+                    new Object[] {added}, cut.table().schema().columns().size())));
+        }
+        new Editor(table.context()).apply(changes::build);
+    }
+
+    /** Reads the snapshot as a stock engine would, and returns the paths of its data files. */
     private List<String> check(TestTable table) throws IOException {
         Table cut = table.cut().table();
         TableMetadata exported = exporter.export(cut, LAG).join();
-        List<DataFile> files = new ArrayList<>();
-        for (GenericRecord manifest : records(exported.currentSnapshot().manifestListLocation())) {
-            for (GenericRecord entry : records(manifest.get("manifest_path").toString())) {
-                GenericRecord file = (GenericRecord) entry.get("data_file");
-                if (!entry.get("status").equals(2)) {
-                    files.add(new DataFile(
-                            file.get("file_path").toString(),
-                            (Long) file.get("record_count"),
-                            (Long) file.get("file_size_in_bytes"),
-                            Map.of()));
-                }
+        List<Row> rows = new ArrayList<>();
+        List<String> paths = new ArrayList<>();
+        try (CloseableIterable<FileScanTask> tasks = new BaseTable(
+                        new StaticTableOperations(exported, new LocalDisk()), "front")
+                .newScan()
+                .planFiles()) {
+            for (FileScanTask task : tasks) {
+                DataFile file =
+                        new DataFile(task.file().location(), task.file().recordCount(), task.length(), Map.of());
+                List<Row> all = CATALOG.stores()
+                        .files(cut, cut.source(FILES))
+                        .batches(file, Projection.all(cut, cut.source(FILES)))
+                        .rows()
+                        .toList();
+                PositionDeleteIndex dead = task.deletes().isEmpty()
+                        ? PositionDeleteIndex.empty()
+                        : vectorIn(task.deletes().get(0));
+                IntStream.range(0, all.size())
+                        .filter(row -> !dead.isDeleted(row))
+                        .forEach(row -> rows.add(all.get(row)));
+                paths.add(file.path());
             }
         }
         assertThat(exported.currentSnapshot().snapshotId()).isEqualTo(cut.changedAt());
-        assertThat(texts(read(
-                        cut,
-                        files.stream()
-                                .<Split>map(file -> new Split.OfFile(FILES, file))
-                                .toList())))
+        assertThat(texts(rows))
                 .as("after %s", history)
                 .isEqualTo(texts(TableScan.of(cut).rows(CATALOG.stores()).toList()));
-        return files.stream().map(DataFile::path).toList();
+        return paths;
+    }
+
+    private static PositionDeleteIndex vectorIn(DeleteFile file) throws IOException {
+        int from = file.contentOffset().intValue();
+        byte[] puffin = Files.readAllBytes(Path.of(file.location()));
+        return PositionDeleteIndex.deserialize(
+                Arrays.copyOfRange(
+                        puffin, from, from + file.contentSizeInBytes().intValue()),
+                file);
+    }
+
+    private static final class LocalDisk implements FileIO {
+        @Override
+        public InputFile newInputFile(String path) {
+            return org.apache.iceberg.Files.localInput(path);
+        }
+
+        @Override
+        public OutputFile newOutputFile(String path) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void deleteFile(String path) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Map<String, String> properties() {
+            return Map.of();
+        }
     }
 
     private static List<Row> read(Table cut, List<Split> splits) {
         TableScan scan = TableScan.of(cut);
         return RowReader.concat(splits, split -> scan.read(CATALOG.stores(), split))
                 .toList();
-    }
-
-    private static List<GenericRecord> records(String path) throws IOException {
-        List<GenericRecord> records = new ArrayList<>();
-        try (DataFileReader<GenericRecord> avro =
-                new DataFileReader<>(Path.of(path).toFile(), new GenericDatumReader<>())) {
-            avro.forEach(records::add);
-        }
-        return records;
     }
 
     private static List<String> texts(List<Row> rows) {

@@ -6,6 +6,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
@@ -38,6 +39,8 @@ final class Routes implements Handler<HttpServerRequest> {
     /** fedcat's names need no escapes, so a segment that has any names nothing. */
     private static final Pattern NAMESPACES =
             Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
+
+    private static final Pattern OLD_JAVA_CLIENT = Pattern.compile("Apache Iceberg (0|1\\.(\\d|10))\\.");
 
     private static final Reply CONFIG = Reply.ok(ConfigResponse.builder()
             .withEndpoints(List.of(
@@ -107,8 +110,7 @@ final class Routes implements Handler<HttpServerRequest> {
         String namespace = names.group("namespace");
         String table = names.group("table");
         boolean allowsNegativeZero = "allow".equalsIgnoreCase(request.getHeader(SnapshotExporter.NEGATIVE_ZERO_HEADER));
-        boolean mayBePolars =
-                String.valueOf(request.getHeader(HttpHeaders.USER_AGENT)).contains("PyIceberg");
+        Dialect dialect = dialectOf(request);
         return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
             if (namespace == null) {
                 return listNamespaces(caller, request.getParam("parent", ""));
@@ -117,7 +119,7 @@ final class Routes implements Handler<HttpServerRequest> {
                 TableReference reference = TableReference.parse(namespace, table);
                 return head
                         ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT)
-                        : loadTable(caller, reference, allowsNegativeZero, mayBePolars, account);
+                        : loadTable(caller, reference, allowsNegativeZero, dialect, account);
             }
             if (names.group("tables") != null) {
                 return listTables(caller, namespace);
@@ -126,17 +128,26 @@ final class Routes implements Handler<HttpServerRequest> {
         });
     }
 
+    /** Polars loads tables through PyIceberg. Iceberg's Java client names its release, and Spark's reader is of the same one. */
+    private static Dialect dialectOf(HttpServerRequest request) {
+        return new Dialect(
+                String.valueOf(request.getHeader(HttpHeaders.USER_AGENT)).contains("PyIceberg"),
+                OLD_JAVA_CLIENT
+                        .matcher(String.valueOf(request.getHeader("X-Client-Version")))
+                        .lookingAt());
+    }
+
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
     private CompletableFuture<Reply> loadTable(
             Caller caller,
             TableReference reference,
             boolean allowsNegativeZero,
-            boolean mayBePolars,
+            Dialect dialect,
             RequestMemory.Account account) {
         return caller.cut(reference)
                 .thenCompose(cut -> {
                     account.raiseTo(Footprint.ofRequest(cut.table()));
-                    return snapshots.load(cut.table(), cut.pinRemaining(), reference.version() != null, mayBePolars);
+                    return snapshots.load(cut.table(), cut.pinRemaining(), reference.version() != null, dialect);
                 })
                 .thenApply(bodies -> new Reply(
                         200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ final class Snapshots implements AutoCloseable {
             long restoredAt,
             long table,
             @Nullable Long changedAt,
-            boolean forPolars) {}
+            Dialect dialect) {}
 
     /** The bodies for callers without and with {@link SnapshotExporter#NEGATIVE_ZERO_HEADER}. */
     @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
@@ -60,22 +61,21 @@ final class Snapshots implements AutoCloseable {
     /**
      * @param table of a cut that has just been received
      * @param exactly whether the reply must show this very version of the table, and not a later one
-     * @param mayBePolars whether the caller is PyIceberg, through which Polars loads tables
      */
-    CompletableFuture<Replies> load(Table table, Duration pinnedFor, boolean exactly, boolean mayBePolars) {
+    CompletableFuture<Replies> load(Table table, Duration pinnedFor, boolean exactly, Dialect dialect) {
         stores.allowedLocations().admit(table);
         Key key = new Key(
                 table.catalogId(),
                 table.restoredAt(),
                 table.id(),
                 exactly ? table.changedAt() : null,
-                mayBePolars && SnapshotExporter.differsForPolars(table));
+                dialect.forTable(table));
         // It is weighed again at each load, since a table may have grown.
         long heapBytes = Footprint.ofExports(table);
         return queues.asMap()
                 .compute(
                         key,
-                        (unused, kept) -> new Kept(kept == null ? newQueue(key.forPolars()) : kept.queue(), heapBytes))
+                        (unused, kept) -> new Kept(kept == null ? newQueue(key.dialect()) : kept.queue(), heapBytes))
                 .queue()
                 .request(table, pinnedFor);
     }
@@ -85,8 +85,8 @@ final class Snapshots implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private ExportQueue<Replies> newQueue(boolean forPolars) {
-        SnapshotExporter exporter = new SnapshotExporter(stores, forPolars);
+    private ExportQueue<Replies> newQueue(Dialect dialect) {
+        SnapshotExporter exporter = new SnapshotExporter(stores, dialect);
         return new ExportQueue<>(
                 (table, maxLag) -> exporter.export(table, maxLag)
                         .thenApply(metadata -> new Replies(

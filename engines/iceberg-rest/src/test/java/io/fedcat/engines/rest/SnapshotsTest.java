@@ -14,6 +14,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.iceberg.Dialect;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,7 +52,9 @@ class SnapshotsTest {
             for (long version = 6; version < 46; version++) {
                 Table table = first.with(version, schema, first.sources());
                 versions.add(new WeakReference<>(table));
-                snapshots.load(table, Duration.ofMinutes(10), true, false).join();
+                snapshots
+                        .load(table, Duration.ofMinutes(10), true, Dialect.USUAL)
+                        .join();
             }
             System.gc();
             assertThat(versions).filteredOn(table -> table.get() != null).hasSizeLessThan(20);
@@ -61,7 +64,7 @@ class SnapshotsTest {
     private static String load(Snapshots snapshots, Table table) {
         return new String(
                 snapshots
-                        .load(table, Duration.ofMinutes(10), false, false)
+                        .load(table, Duration.ofMinutes(10), false, Dialect.USUAL)
                         .join()
                         .usual(),
                 UTF_8);

@@ -11,6 +11,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
@@ -50,11 +51,6 @@ final class ContentsFinder {
      * @throws StoreException if a store cannot be read or written
      */
     synchronized SnapshotContents find(Table table) {
-        if (!table.edits().dead().isEmpty()) {
-            throw new NotExportableException(
-                    "expected %s to have no deleted or updated rows, which a snapshot cannot hide yet; found some. Query it with fedcat sql or a plugin"
-                            .formatted(table.name()));
-        }
         long began = System.nanoTime();
         Source home = TableCache.homeOf(table)
                 .orElseThrow(() -> new NotExportableException(
@@ -73,7 +69,8 @@ final class ContentsFinder {
             served.addAll(stored.served());
             misread.addAll(stored.misread());
         }
-        manifests.addAll(copiesOf(served, store, table.schema().id()));
+        Map<String, String> copies = new HashMap<>();
+        manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
         Cover cover = stores.cache(table).completeButForMisfits(table);
         Cover fitting = new Cover(cover.pieces(), List.of());
         List<MisfitFile> misfits = writeMisfits(table, cover, home);
@@ -81,11 +78,14 @@ final class ContentsFinder {
                         fitting.files().stream(), misfits.stream().map(MisfitFile::file))
                 .toList();
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
-        return new SnapshotContents(
-                table, new SnapshotContents.Base(began, store, columns, schema, manifests, misfits), fitting, misread);
+        SnapshotContents.Base base =
+                new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, misfits);
+        return new SnapshotContents(table, base, fitting, Masks.of(stores, table, base, fitting), misread);
     }
 
-    private List<ExportedManifest> copiesOf(List<ServedManifest> served, IcebergStore store, long schemaId) {
+    /** @param paths is given the path of each data file's copy */
+    private List<ExportedManifest> copiesOf(
+            List<ServedManifest> served, IcebergStore store, long schemaId, Map<String, String> paths) {
         if (served.isEmpty()) {
             return List.of();
         }
@@ -94,6 +94,10 @@ final class ContentsFinder {
                 .flatMap(manifest -> manifest.copies().values().stream())
                 .toList();
         Map<UUID, Stored> files = fileCopies.of(wanted, present, store, schemaId);
+        served.forEach(manifest -> manifest.copies()
+                .forEach((original, copy) -> paths.put(
+                        original,
+                        Objects.requireNonNull(files.get(copy.digest())).path())));
         List<ManifestCopy> manifests =
                 served.stream().map(manifest -> manifest.listing(files)).toList();
         Map<UUID, Stored> stored = manifestCopies.of(manifests, present, store, schemaId);
@@ -104,7 +108,10 @@ final class ContentsFinder {
     }
 
     private List<MisfitFile> writeMisfits(Table table, Cover cover, Source home) {
+        DeadSet dead = stores.deadRows().of(table);
         return cover.gaps().stream()
+                .filter(gap -> table.source(gap.source()).kind() != SourceKind.LOG
+                        || dead.countIn(gap.source(), gap.range()) < gap.range().length())
                 .collect(groupingBy(Cover.Gap::source, mapping(Cover.Gap::range, toList())))
                 .entrySet()
                 .stream()

@@ -12,6 +12,7 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
@@ -25,7 +26,7 @@ import org.apache.iceberg.types.Types.NestedField;
  * @param rows how many rows those files have
  */
 record ExportedManifest(ManifestFile manifest, int files, long rows) {
-    /** The fields of a manifest list in format 2. */
+    /** The fields of a manifest list in format 2. Format 3 adds only the ids of rows, which may be left out. */
     private static final org.apache.avro.Schema ENTRY = AvroSchemaUtil.convert(
             new Schema(Stream.concat(
                             Stream.of(
@@ -54,7 +55,7 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
             list.setCodec(CodecFactory.fromString(NextSnapshot.MANIFEST_CODEC));
             Map.of(
                             "format-version",
-                            (long) NextSnapshot.FORMAT_VERSION,
+                            (long) formatVersion(manifests),
                             "snapshot-id",
                             snapshotId,
                             "sequence-number",
@@ -74,9 +75,20 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
                 .orElse(0);
     }
 
-    /** A manifest that has just been written has none yet, and no other list will name it. */
+    /** A snapshot has the oldest format that can show it, so that older engines go on reading a table with no dead row. */
+    static int formatVersion(List<ExportedManifest> manifests) {
+        return manifests.stream().anyMatch(ExportedManifest::hasVectors)
+                ? DeletionVectors.FORMAT_VERSION
+                : NextSnapshot.FORMAT_VERSION;
+    }
+
+    boolean hasVectors() {
+        return manifest.content() == ManifestContent.DELETES && files > 0;
+    }
+
+    /** A manifest that has just been written has none yet. */
     long sequenceNumber() {
-        return Math.max(0, manifest.sequenceNumber());
+        return hasVectors() ? DeletionVectors.SEQUENCE_NUMBER : Math.max(0, manifest.sequenceNumber());
     }
 
     /**
@@ -92,7 +104,9 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
         entry.put(ManifestFile.SPEC_ID.name(), manifest.partitionSpecId());
         entry.put(ManifestFile.MANIFEST_CONTENT.name(), manifest.content().id());
         entry.put(ManifestFile.SEQUENCE_NUMBER.name(), sequenceNumber());
-        entry.put(ManifestFile.MIN_SEQUENCE_NUMBER.name(), Math.max(0, manifest.minSequenceNumber()));
+        entry.put(
+                ManifestFile.MIN_SEQUENCE_NUMBER.name(),
+                hasVectors() ? sequenceNumber() : Math.max(0, manifest.minSequenceNumber()));
         entry.put(ManifestFile.SNAPSHOT_ID.name(), requireNonNullElse(manifest.snapshotId(), 0L));
         entry.put(ManifestFile.ADDED_FILES_COUNT.name(), files - existingFiles);
         entry.put(ManifestFile.EXISTING_FILES_COUNT.name(), existingFiles);

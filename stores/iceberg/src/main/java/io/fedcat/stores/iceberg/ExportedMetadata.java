@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -51,15 +52,17 @@ final class ExportedMetadata {
      * @param list the path of the list of the manifests
      * @param file the path that the result is to have
      */
-    static TableMetadata of(SnapshotContents contents, List<ExportedManifest> manifests, String list, String file) {
+    static TableMetadata of(
+            SnapshotContents contents, Dialect dialect, List<ExportedManifest> manifests, String list, String file) {
         Table table = contents.table();
         SnapshotContents.Base base = contents.base();
         return metadata(
+                ExportedManifest.formatVersion(manifests),
                 base.store(),
                 table,
                 base.schema(),
                 snapshot(table, list, manifests),
-                properties(table, contents.misread(), base.misfits()),
+                properties(table, dialect, contents.misread(), base.misfits()),
                 file);
     }
 
@@ -74,9 +77,13 @@ final class ExportedMetadata {
                 exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
     }
 
-    private static Map<String, String> properties(Table table, List<Misread> misread, List<MisfitFile> misfits) {
+    private static Map<String, String> properties(
+            Table table, Dialect dialect, List<Misread> misread, List<MisfitFile> misfits) {
         Map<String, String> properties = new HashMap<>(
                 Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"));
+        if (dialect.readsOnlyPlainVectors()) {
+            properties.put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false");
+        }
         if (!misfits.isEmpty()) {
             properties.put(
                     MISFIT_PROPERTY, String.valueOf(misfits.get(0).misfit().getMessage()));
@@ -107,18 +114,16 @@ final class ExportedMetadata {
                 "operation",
                 DataOperations.OVERWRITE,
                 SnapshotSummary.TOTAL_RECORDS_PROP,
-                Long.toString(
-                        manifests.stream().mapToLong(ExportedManifest::rows).sum()),
+                total(manifests, false, ExportedManifest::rows),
                 SnapshotSummary.TOTAL_DATA_FILES_PROP,
-                Long.toString(
-                        manifests.stream().mapToLong(ExportedManifest::files).sum()),
+                total(manifests, false, ExportedManifest::files),
                 SnapshotSummary.TOTAL_DELETE_FILES_PROP,
-                "0",
+                total(manifests, true, ExportedManifest::files),
                 SnapshotSummary.TOTAL_POS_DELETES_PROP,
-                "0",
+                total(manifests, true, ExportedManifest::rows),
                 SnapshotSummary.TOTAL_EQ_DELETES_PROP,
                 "0");
-        byte[] json = Json.write(Map.of(
+        Map<String, Object> fields = new HashMap<>(Map.of(
                 "snapshot-id",
                 table.changedAt(),
                 "timestamp-ms",
@@ -131,17 +136,31 @@ final class ExportedMetadata {
                 list,
                 "summary",
                 summary));
+        if (ExportedManifest.formatVersion(manifests) == DeletionVectors.FORMAT_VERSION) {
+            // It gives no row an id.
+            fields.putAll(Map.of("first-row-id", 0, "added-rows", 0));
+        }
+        byte[] json = Json.write(fields);
         return SnapshotParser.fromJson(new String(json, UTF_8));
     }
 
+    private static String total(
+            List<ExportedManifest> manifests, boolean ofVectors, ToLongFunction<ExportedManifest> count) {
+        return Long.toString(manifests.stream()
+                .filter(manifest -> manifest.hasVectors() == ofVectors)
+                .mapToLong(count)
+                .sum());
+    }
+
     private static TableMetadata metadata(
+            int formatVersion,
             IcebergStore store,
             Table table,
             Schema schema,
             Snapshot snapshot,
             Map<String, String> properties,
             String file) {
-        TableMetadata.Builder metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
+        TableMetadata.Builder metadata = TableMetadata.buildFromEmpty(formatVersion)
                 .assignUUID(new UUID(table.catalogId().bits(), table.id()).toString())
                 // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept
                 // there.

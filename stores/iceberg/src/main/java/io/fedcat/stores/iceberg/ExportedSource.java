@@ -60,7 +60,7 @@ final class ExportedSource {
     private List<Listing> snapshotListings = List.of();
     private List<Schema> snapshotSchemas = List.of();
 
-    /** @param forPolars see {@link SnapshotExporter#differsForPolars} */
+    /** @param forPolars see {@link Dialect#mayBePolars} */
     ExportedSource(IcebergStore store, boolean forPolars) {
         this.forPolars = forPolars;
         this.io = store.io();

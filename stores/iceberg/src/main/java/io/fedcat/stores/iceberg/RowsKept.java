@@ -20,11 +20,12 @@ import java.util.stream.IntStream;
 final class RowsKept {
     private RowsKept() {}
 
-    /** Whether the later cut has the same columns and stores, and has taken back no position. */
+    /** Whether the later cut has the same columns and stores, has taken back no position, and has no row that an edit has added or revived. */
     static boolean onlyBoundsAdvanced(Table earlier, Table later) {
         return earlier.changedAt() <= later.changedAt()
                 && earlier.schema().id() == later.schema().id()
-                && earlier.edits().equals(later.edits())
+                && earlier.edits().written() == later.edits().written()
+                && earlier.edits().resetAt() == later.edits().resetAt()
                 && earlier.sources().size() == later.sources().size()
                 && IntStream.range(0, later.sources().size())
                         .allMatch(i -> onlyBoundsAdvanced(

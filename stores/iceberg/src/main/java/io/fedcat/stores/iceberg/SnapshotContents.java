@@ -10,6 +10,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,18 +24,21 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  * @param cover the rows that are not in the base's manifests, but for the misfits
  * @param misread values of all the files that only some engines get wrong
  */
-record SnapshotContents(Table table, Base base, Cover cover, List<Misread> misread) {
+record SnapshotContents(Table table, Base base, Cover cover, Masks masks, List<Misread> misread) {
     /**
      * @param foundAtNanos when the search for it began
      * @param store the table's own file store
      * @param manifests of all file stores
+     * @param copies the paths that they list in place of some data files' own
      */
     record Base(
+            Table table,
             long foundAtNanos,
             IcebergStore store,
             Projection columns,
             Schema schema,
             List<ExportedManifest> manifests,
+            Map<String, String> copies,
             List<MisfitFile> misfits) {
         Duration age() {
             return Duration.ofNanos(System.nanoTime() - foundAtNanos);
@@ -61,10 +65,18 @@ record SnapshotContents(Table table, Base base, Cover cover, List<Misread> misre
                 .filter(file -> !known.contains(file.path()))
                 .toList();
         List<Misread> found = new MisreadValueFinder().inEach(io, added, FileField.of(base.columns()));
+        if (!later.edits().dead().isEmpty() && io instanceof Uploads uploads) {
+            // A mask is made from the stored file.
+            uploads.await();
+        }
+        Masks extendedMasks = table.edits().dead().equals(later.edits().dead())
+                ? masks.forCover(stores, later, extended)
+                : Masks.of(stores, later, base, extended);
         return new SnapshotContents(
                 later,
                 base,
                 extended,
+                extendedMasks,
                 Stream.concat(misread.stream(), found.stream()).toList());
     }
 }

@@ -1,11 +1,9 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.parquet.FileField;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -41,9 +39,10 @@ public final class SnapshotExporter {
     private static final Duration BASE_OVERDUE_AFTER = Duration.ofSeconds(3);
 
     /** @param metadata completes once the snapshot's files are durable */
-    private record Written(SnapshotContents contents, CompletableFuture<TableMetadata> metadata) {}
+    private record Written(SnapshotContents contents, CompletableFuture<TableMetadata> metadata, String firstList) {}
 
     private final Stores stores;
+    private final Dialect dialect;
     private final ContentsFinder finder;
     private final NextBase nextBase;
     private @Nullable Written last;
@@ -55,23 +54,14 @@ public final class SnapshotExporter {
     private @Nullable SnapshotWriter writer;
 
     public SnapshotExporter(Stores stores) {
-        this(stores, false);
+        this(stores, Dialect.USUAL);
     }
 
-    /** @param forPolars only for a table that {@link #differsForPolars} */
-    public SnapshotExporter(Stores stores, boolean forPolars) {
+    public SnapshotExporter(Stores stores, Dialect dialect) {
+        this.dialect = dialect;
         this.stores = stores;
-        this.finder = new ContentsFinder(stores, forPolars);
+        this.finder = new ContentsFinder(stores, dialect.mayBePolars());
         this.nextBase = new NextBase(stores, finder);
-    }
-
-    /**
-     * Whether a caller that may be Polars needs snapshots of its own. They list copies of the files that have a time under its column's
-     * name, for which no other engine should have to wait. See {@link FileField#isStoredUnderAnotherName}.
-     */
-    public static boolean differsForPolars(Table table) {
-        return table.schema().columns().stream()
-                .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME);
     }
 
     /**
@@ -104,7 +94,10 @@ public final class SnapshotExporter {
         SnapshotContents contents = extended == null ? findAnew(table) : extended;
         current = contents;
         if (last == null || !showsTheSame(last.contents(), contents) || (extended == null && !isPresent(last))) {
-            last = new Written(contents, Objects.requireNonNull(writer).write(contents));
+            if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
+                writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
+            }
+            last = new Written(contents, writer.write(contents), writer.firstList());
         }
         if (!maxLag.isZero()) {
             Written newest = last;
@@ -123,7 +116,7 @@ public final class SnapshotExporter {
         nextBase.abandon();
         SnapshotContents found = finder.find(table);
         uploads = new Uploads(found.base().store().io());
-        writer = new SnapshotWriter(found.base().store(), uploads);
+        writer = null;
         return found;
     }
 
@@ -140,9 +133,6 @@ public final class SnapshotExporter {
                 changed || urgently ? nextBase.take(known, urgently).orElse(known) : known;
         if (from.base().age().compareTo(usableFor) > 0 || !from.base().misfits().isEmpty()) {
             return null;
-        }
-        if (from.base().foundAtNanos() != known.base().foundAtNanos()) {
-            writer = new SnapshotWriter(from.base().store(), Objects.requireNonNull(uploads));
         }
         if (from.table().changedAt() == table.changedAt() && !changed) {
             return from;
@@ -170,11 +160,6 @@ public final class SnapshotExporter {
     /** Anyone may delete the cache, and with it the files of a snapshot. */
     private static boolean isPresent(Written written) {
         return written.metadata().handle((metadata, failure) -> failure == null).join()
-                && written.contents()
-                        .base()
-                        .store()
-                        .cache()
-                        .hasFile(Layout.nameOf(
-                                written.metadata().join().currentSnapshot().manifestListLocation()));
+                && written.contents().base().store().cache().hasFile(Layout.nameOf(written.firstList()));
     }
 }

@@ -11,15 +11,16 @@ import io.fedcat.stores.iceberg.parquet.ListedBounds;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
@@ -33,17 +34,21 @@ import org.apache.iceberg.io.OutputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the small files of one table's snapshots: a manifest of the cached files, an empty one of deletes, their list and the
+ * Writes the small files of one table's snapshots: a manifest of the cached files, one of deletes, their list and the
  * metadata. They lie among the {@linkplain TableCache cache's} files, so the table's collector deletes them by the cache's rule, even
  * if this process has died: once the horizon has passed every cut that may have been given them.
  */
 final class SnapshotWriter {
     private final IcebergStore store;
     private final Uploads shared;
-    private @Nullable ExportedManifest noDeletes;
+    private final Dialect dialect;
+    private final DeletionVectors vectors = new DeletionVectors();
+    private final long madeAtNanos = System.nanoTime();
+    private @Nullable String firstList;
 
-    /** @param shared of the files that several snapshots list. A writer serves the snapshots of one base. */
-    SnapshotWriter(IcebergStore store, Uploads shared) {
+    /** @param shared of the files that several snapshots list. */
+    SnapshotWriter(IcebergStore store, Uploads shared, Dialect dialect) {
+        this.dialect = dialect;
         this.store = store;
         this.shared = shared;
     }
@@ -60,14 +65,14 @@ final class SnapshotWriter {
                 manifests.add(
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
             }
-            if (noDeletes == null) {
-                noDeletes = writeEmptyDeletes(newFile(shared, table, ".deletes.avro"), table);
-            }
-            manifests.add(noDeletes);
+            manifests.add(vectors.manifestOf(
+                    contents.masks().all(), table.changedAt(), suffix -> newFile(shared, table, suffix)));
             OutputFile list = newFile(own, table, ".list.avro");
+            firstList = firstList == null ? list.location() : firstList;
             ExportedManifest.writeList(list, table.changedAt(), manifests);
             TableMetadata metadata = ExportedMetadata.of(
                     contents,
+                    dialect,
                     manifests,
                     list.location(),
                     newFile(own, table, ".metadata.json").location());
@@ -83,6 +88,16 @@ final class SnapshotWriter {
                             .formatted(table.name(), store.layout().home()),
                     e);
         }
+    }
+
+    /** None of the files that its snapshots share is older. */
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - madeAtNanos);
+    }
+
+    /** The path of its first snapshot's list, which is gone if the cache has been deleted since. */
+    String firstList() {
+        return Objects.requireNonNull(firstList);
     }
 
     private OutputFile newFile(Uploads uploads, Table table, String suffix) {
@@ -104,17 +119,6 @@ final class SnapshotWriter {
         }
         long rows = cached.stream().mapToLong(CachedFile::rows).sum();
         return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows);
-    }
-
-    /**
-     * A scan of a table's changes takes a snapshot to have added only the manifests that carry its id, and would give just the cached
-     * rows. It refuses a snapshot that has a manifest of deletes, while other scans pass over one that is empty.
-     */
-    private static ExportedManifest writeEmptyDeletes(OutputFile file, Table table) throws IOException {
-        ManifestWriter<DeleteFile> manifest = ManifestFiles.writeDeleteManifest(
-                NextSnapshot.FORMAT_VERSION, PartitionSpec.unpartitioned(), file, table.changedAt());
-        manifest.close();
-        return new ExportedManifest(manifest.toManifestFile(), 0, 0);
     }
 
     /** The size must be exact. An engine that is told too small a size skips the rest of the file without an error. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -38,6 +39,15 @@ final class Uploads implements SupportsPrefixOperations {
     /** Completes once every file that has been closed so far is durable. After one has failed, it always fails. */
     synchronized CompletableFuture<Void> durable() {
         return all;
+    }
+
+    /** Waits for {@link #durable}. */
+    void await() {
+        try {
+            durable().join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     synchronized void put(String path, byte[] content) {

@@ -1,0 +1,25 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.iceberg.parquet.FileField;
+
+/**
+ * What a caller needs that others should not have to wait for. Each dialect has snapshots of its own.
+ *
+ * @param mayBePolars its snapshots list copies of the files that have a time under its column's name. See {@link
+ *     FileField#isStoredUnderAnotherName}.
+ * @param readsOnlyPlainVectors whether it may be a Spark whose vectorized reader fails on Parquet's delta encodings
+ */
+public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors) {
+    public static final Dialect USUAL = new Dialect(false, false);
+
+    /** Without what makes no difference for this table. */
+    public Dialect forTable(Table table) {
+        return new Dialect(
+                mayBePolars
+                        && table.schema().columns().stream()
+                                .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME),
+                readsOnlyPlainVectors);
+    }
+}
