@@ -135,8 +135,8 @@ One or two runs each, on a shared machine, of the stores, workers and engines as
 | A repeated scan of S3, at `5895d78` | twice the local disk's | 0.9 to 1.1, on S3Proxy | reached |
 | | the same, beside heavy other work | DuckDB 1.02 to 1.23, Spark 0.81 to 0.99, Trino 0.98 to 1.14 | **missed**, by one query of nine |
 | [From asking to a list of splits](queries-before-warm-engines.md#planning), 200,000 files, at `5f8c9f3` | p99 of 20 ms | 9.5 to 14.5 ms in four runs, one of them past the retention | reached |
-| [`loadTable`](../../docs/iceberg-rest.md#how-fast-it-is), 1,000 a second at 400,000 events/s, at `5f8c9f3` | p99 of 250 ms on 8 cores, and never stale | 309 ms on Kafka and 537 to 1,619 ms on the local log, with the writers on the same 8 cores; 61 ms at 50,000 events/s. Never stale | **missed** |
-| [Stock Trino through the front](../../docs/iceberg-rest.md#how-fast-it-is), at `5f8c9f3` | events visible within 1 s at p99 | 0.18 s, against 60 s through Iceberg's Kafka Connect sink | reached |
+| [`loadTable`](../a-front-that-keeps-up.md#measured), 1,000 a second at 400,000 events/s, at `5f8c9f3` | p99 of 250 ms on 8 cores, and never stale | 309 ms on Kafka and 537 to 1,619 ms on the local log, with the writers on the same 8 cores; 61 ms at 50,000 events/s. Never stale | **missed** |
+| [Stock Trino through the front](../a-front-that-keeps-up.md#measured), at `5f8c9f3` | events visible within 1 s at p99 | 0.18 s, against 60 s through Iceberg's Kafka Connect sink | reached |
 | | at most 1.5 times the sink's query time | 1.9 times, in both runs | **missed** |
 | [A plain `UNION ALL`](../../docs/real-stores.md#what-a-cut-buys-you) | shown beside a cut | 49 of 100 answers wrong, against 0 of 50 | reached |
 | TPC-H queries 1, 4, 6 and 12 (`TpchLongIT`) | the same answers while rows move | the same, at a scale of 0.01 | reached |

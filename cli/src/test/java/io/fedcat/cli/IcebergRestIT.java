@@ -395,7 +395,10 @@ class IcebergRestIT {
         assertThat(rows("past.calls-at-" + version)).containsExactly("1 p1");
         assertThatThrownBy(() -> load("past.calls-at-999999")).hasMessageContaining("future_version");
         run("pin release by-hand").text();
-        assertThat(client.pins().join().pins()).singleElement().matches(pin -> pin.version() == version);
+        assertThat(client.pins().join().pins())
+                .filteredOn(pin -> !pin.holder().endsWith("-busy"))
+                .singleElement()
+                .matches(pin -> pin.version() == version);
 
         // This is the table's collector, without the two minutes that it waits before it considers a file.
         TableName name = TableName.parse("past.calls");
@@ -411,9 +414,8 @@ class IcebergRestIT {
         collect.run();
         assertThat(rows(reopen(old))).containsExactly("1 p1");
 
-        client.pins()
-                .join()
-                .pins()
+        client.pins().join().pins().stream()
+                .filter(pin -> !pin.holder().endsWith("-busy"))
                 .forEach(pin -> client.submit(new ReleasePin(pin.name())).join().orThrow());
         await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
             collect.run();

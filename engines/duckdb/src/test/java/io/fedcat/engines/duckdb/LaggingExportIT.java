@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
@@ -52,14 +53,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The snapshots of a busy table may show rows where they were a moment ago, and must still have exactly their cut's rows. */
 class LaggingExportIT {
-    private static final Duration LAG = Duration.ofMinutes(1);
-
     @RegisterExtension
     static final TestCatalog CATALOG = new TestCatalog();
 
     private final Stores front = new Stores();
     private final SnapshotExporter exporter = new SnapshotExporter(front);
     private final List<String> history = new ArrayList<>();
+    private long oldestHeld;
 
     @AfterEach
     void closeStores() {
@@ -120,6 +120,20 @@ class LaggingExportIT {
     }
 
     @Test
+    void filesThatAFoldHasReplacedAreListedOnlyUnderAPin() throws IOException {
+        TestTable table = CATALOG.create("lagging.folded", "a int");
+        for (int id = 0; id < 2; id++) {
+            table.put(LOG, id, id + 1, any -> Map.of("a", 1));
+            table.move(LOG, FILES);
+        }
+        assertThat(check(table)).hasSize(2);
+        table.foldAndCompact();
+        oldestHeld = table.cut().version();
+
+        assertThat(check(table)).hasSize(1);
+    }
+
+    @Test
     void rowsThatASalvageGivesUpAreGoneAtOnce() throws IOException {
         TestTable table = CATALOG.create("lagging.salvaged", "a int");
         for (int id = 0; id < 2; id++) {
@@ -166,7 +180,8 @@ class LaggingExportIT {
     /** Reads the snapshot as a stock engine would, and returns the paths of its data files. */
     private List<String> check(TestTable table) throws IOException {
         Table cut = table.cut().table();
-        TableMetadata exported = exporter.export(cut, LAG).join();
+        TableMetadata exported =
+                exporter.export(cut, OptionalLong.of(oldestHeld)).join();
         List<Row> rows = new ArrayList<>();
         List<String> paths = new ArrayList<>();
         try (CloseableIterable<FileScanTask> tasks = new BaseTable(

@@ -40,6 +40,13 @@ final class Caller implements AutoCloseable {
         return version == null ? catalog.cut(table.name()) : cutAt(version, List.of(table.name()));
     }
 
+    /** Takes one of the {@link LagPins}. */
+    CompletableFuture<?> hold(long version, Duration ttl) {
+        String holder = HOLDER + "-busy";
+        return catalog.submit(new TakePin(holder + "-" + UUID.randomUUID(), version, holder, ttl.toMillis()))
+                .thenApply(Outcome::orThrow);
+    }
+
     /** The tables that this caller may read, in one namespace or in all. */
     CompletableFuture<List<TableName>> tables(@Nullable String namespace) {
         return tablesAfter(namespace, new ArrayList<>());

@@ -2,6 +2,7 @@ package io.fedcat.engines.rest;
 
 import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -31,12 +32,9 @@ final class ExportQueue<T> {
     /** The exporter is asked this often even for an unchanged table, so that it goes on checking the files. */
     private static final Duration SHARED_FOR = Duration.ofMillis(250);
 
-    /** Files that a snapshot lists after a fold has replaced them are pinned for that much less. */
-    private static final int PIN_PER_LAG = 4;
-
-    /** See {@link io.fedcat.stores.iceberg.SnapshotExporter#export(Table, Duration)}. */
+    /** See {@link io.fedcat.stores.iceberg.SnapshotExporter#export(Table, OptionalLong)}. */
     interface Exporter<T> {
-        CompletableFuture<T> export(Table table, Duration maxLag);
+        CompletableFuture<T> export(Table table, OptionalLong oldestHeld);
     }
 
     private record Begun<T>(long changedAt, long atNanos, CompletableFuture<T> result) {}
@@ -46,7 +44,7 @@ final class ExportQueue<T> {
     private final LongSupplier nanoClock;
 
     private @Nullable Table newest;
-    private Duration maxLag = Duration.ZERO;
+    private OptionalLong oldestHeld = OptionalLong.empty();
     private long askedAtNanos;
     private long requestsInARow;
     private boolean preparing;
@@ -62,8 +60,12 @@ final class ExportQueue<T> {
         this.nanoClock = nanoClock;
     }
 
-    /** The result is shared with other requests, so the caller must not complete or cancel it. */
-    synchronized CompletableFuture<T> request(Table table, Duration pinnedFor) {
+    /**
+     * The result is shared with other requests, so the caller must not complete or cancel it.
+     *
+     * @param held is asked only about a busy table. See {@link LagPins#oldestHeld}.
+     */
+    synchronized CompletableFuture<T> request(Table table, LongSupplier held) {
         long now = nanoClock.getAsLong();
         requestsInARow = now - askedAtNanos < LONG_PAUSE.toNanos() ? requestsInARow + 1 : 1;
         askedAtNanos = now;
@@ -78,7 +80,7 @@ final class ExportQueue<T> {
         if (newest == null || newest.changedAt() < table.changedAt()) {
             newest = table;
         }
-        maxLag = busy ? Duration.ofMillis(pinnedFor.toMillis() / PIN_PER_LAG) : Duration.ZERO;
+        oldestHeld = busy ? OptionalLong.of(held.getAsLong()) : OptionalLong.empty();
         if (next == null) {
             next = new CompletableFuture<>();
         }
@@ -92,13 +94,13 @@ final class ExportQueue<T> {
             return;
         }
         Table table = newest;
-        Duration lag = maxLag;
+        OptionalLong held = oldestHeld;
         CompletableFuture<T> result = next;
         next = null;
         preparing = true;
         unfinished++;
         last = new Begun<>(table.changedAt(), nanoClock.getAsLong(), result);
-        var unused = CompletableFuture.supplyAsync(() -> exporter.export(table, lag), threads)
+        var unused = CompletableFuture.supplyAsync(() -> exporter.export(table, held), threads)
                 .whenComplete((uploading, failure) -> prepared())
                 .thenCompose(Function.identity())
                 .whenComplete((done, failure) -> {

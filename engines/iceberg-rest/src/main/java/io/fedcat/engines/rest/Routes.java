@@ -54,6 +54,7 @@ final class Routes implements Handler<HttpServerRequest> {
 
     private final Callers callers;
     private final Snapshots snapshots;
+    private final LagPins lagPins = new LagPins(System::nanoTime);
     private final RequestMemory memory;
     private final boolean guardsAgainstBrowsers;
 
@@ -147,7 +148,11 @@ final class Routes implements Handler<HttpServerRequest> {
         return caller.cut(reference)
                 .thenCompose(cut -> {
                     account.raiseTo(Footprint.ofRequest(cut.table()));
-                    return snapshots.load(cut.table(), cut.pinRemaining(), reference.version() != null, dialect);
+                    return snapshots.load(
+                            cut.table(),
+                            () -> reference.version() == null ? lagPins.oldestHeld(cut, caller::hold) : Long.MAX_VALUE,
+                            reference.version() != null,
+                            dialect);
                 })
                 .thenApply(bodies -> new Reply(
                         200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
@@ -62,7 +63,7 @@ final class Snapshots implements AutoCloseable {
      * @param table of a cut that has just been received
      * @param exactly whether the reply must show this very version of the table, and not a later one
      */
-    CompletableFuture<Replies> load(Table table, Duration pinnedFor, boolean exactly, Dialect dialect) {
+    CompletableFuture<Replies> load(Table table, LongSupplier oldestHeld, boolean exactly, Dialect dialect) {
         stores.allowedLocations().admit(table);
         Key key = new Key(
                 table.catalogId(),
@@ -77,7 +78,7 @@ final class Snapshots implements AutoCloseable {
                         key,
                         (unused, kept) -> new Kept(kept == null ? newQueue(key.dialect()) : kept.queue(), heapBytes))
                 .queue()
-                .request(table, pinnedFor);
+                .request(table, oldestHeld);
     }
 
     @Override
@@ -88,7 +89,7 @@ final class Snapshots implements AutoCloseable {
     private ExportQueue<Replies> newQueue(Dialect dialect) {
         SnapshotExporter exporter = new SnapshotExporter(stores, dialect);
         return new ExportQueue<>(
-                (table, maxLag) -> exporter.export(table, maxLag)
+                (table, held) -> exporter.export(table, held)
                         .thenApply(metadata -> new Replies(
                                 json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata)))),
                 threads,

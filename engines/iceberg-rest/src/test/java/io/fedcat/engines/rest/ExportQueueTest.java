@@ -10,14 +10,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class ExportQueueTest {
-    private static final Duration PINNED = Duration.ofSeconds(20);
+    private static final LongSupplier PINNED = () -> 3;
 
     private final AtomicLong now = new AtomicLong();
 
@@ -74,7 +76,7 @@ class ExportQueueTest {
 
     @Test
     void aBusyTableSharesAnExportOnlyWithCutsThatAreNoNewer() {
-        List<Duration> lags = new ArrayList<>();
+        List<OptionalLong> lags = new ArrayList<>();
         ExportQueue<Long> queue = new ExportQueue<>(
                 (table, lag) -> {
                     lags.add(lag);
@@ -85,14 +87,14 @@ class ExportQueueTest {
         for (int i = 0; i < 1000; i++) {
             assertThat(queue.request(at(5), PINNED)).isCompletedWithValue(5L);
         }
-        assertThat(lags).hasSize(ExportQueue.BUSY_AFTER).containsOnly(Duration.ZERO);
+        assertThat(lags).hasSize(ExportQueue.BUSY_AFTER).containsOnly(OptionalLong.empty());
 
         assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
-        assertThat(lags).last().isEqualTo(Duration.ofSeconds(5));
+        assertThat(lags).last().isEqualTo(OptionalLong.of(3));
 
         now.addAndGet(Duration.ofMinutes(1).toNanos());
         assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
-        assertThat(lags).as("after a pause").last().isEqualTo(Duration.ZERO);
+        assertThat(lags).as("after a pause").last().isEqualTo(OptionalLong.empty());
     }
 
     @Test

@@ -17,7 +17,6 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.iceberg.Dialect;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,9 +51,7 @@ class SnapshotsTest {
             for (long version = 6; version < 46; version++) {
                 Table table = first.with(version, schema, first.sources());
                 versions.add(new WeakReference<>(table));
-                snapshots
-                        .load(table, Duration.ofMinutes(10), true, Dialect.USUAL)
-                        .join();
+                snapshots.load(table, () -> 0, true, Dialect.USUAL).join();
             }
             System.gc();
             assertThat(versions).filteredOn(table -> table.get() != null).hasSizeLessThan(20);
@@ -63,10 +60,6 @@ class SnapshotsTest {
 
     private static String load(Snapshots snapshots, Table table) {
         return new String(
-                snapshots
-                        .load(table, Duration.ofMinutes(10), false, Dialect.USUAL)
-                        .join()
-                        .usual(),
-                UTF_8);
+                snapshots.load(table, () -> 0, false, Dialect.USUAL).join().usual(), UTF_8);
     }
 }

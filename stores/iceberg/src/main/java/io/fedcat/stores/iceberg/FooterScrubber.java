@@ -3,11 +3,9 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +18,28 @@ final class FooterScrubber {
     private static final int FOOTERS_PER_SECOND = 32;
 
     /** @param fingerprint of the footer when it was first seen; null for one of fedcat's own files, whose name has its checksum */
-    private record Watched(
-            String manifest, String location, @Nullable Integer fingerprint) {}
+    private record Watched(String location, @Nullable Integer fingerprint) {}
+
+    /** The files of one manifest, and how many of them have had their turn. */
+    private static final class Turn {
+        final Listing listing;
+
+        @Nullable
+        List<Watched> files;
+
+        int checked;
+
+        Turn(Listing listing, @Nullable List<Watched> files) {
+            this.listing = listing;
+            this.files = files;
+        }
+    }
 
     private final FileIO io;
     private final Layout layout;
-    private final Set<String> manifests = new HashSet<>();
 
-    /** The file that has been left alone for longest comes first. */
-    private final Deque<Watched> files = new ArrayDeque<>();
+    /** By their manifests' paths. The one that has been left alone for longest comes first. */
+    private final Map<String, Turn> turns = new LinkedHashMap<>();
 
     private double allowance = FOOTERS_PER_SECOND;
     private long allowedAt = System.nanoTime();
@@ -43,23 +54,36 @@ final class FooterScrubber {
      * @throws MissingDataException from when a damaged footer is found, until the file is restored or no longer listed
      */
     void check(List<Listing> listings, @Nullable AttachedFileIO attached) {
-        if (manifests.retainAll(listings.stream().map(FooterScrubber::pathOf).collect(Collectors.toSet()))) {
-            files.removeIf(file -> !manifests.contains(file.manifest()));
-        }
+        turns.keySet().retainAll(listings.stream().map(FooterScrubber::pathOf).collect(Collectors.toSet()));
         for (Listing listing : listings) {
-            if (!manifests.contains(pathOf(listing))) {
-                files.addAll(attached != null ? attachedIn(listing, attached) : ownIn(listing));
-                manifests.add(pathOf(listing));
-            }
+            turns.computeIfAbsent(
+                    pathOf(listing),
+                    path -> new Turn(listing, attached == null ? null : attachedIn(listing, attached)));
         }
         long now = System.nanoTime();
         allowance = Math.min(FOOTERS_PER_SECOND, allowance + (double) (now - allowedAt) * FOOTERS_PER_SECOND / 1e9);
         allowedAt = now;
-        List<Watched> due = files.stream().limit((long) allowance).toList();
-        // If one fails, neither the queue nor the allowance changes, so the next call checks it again.
+        for (Turn turn : List.copyOf(turns.values())) {
+            if (allowance >= 1) {
+                goOn(turn, attached == null);
+            }
+        }
+    }
+
+    private void goOn(Turn turn, boolean own) {
+        List<Watched> files = turn.files == null ? ownIn(turn.listing) : turn.files;
+        turn.files = files;
+        List<Watched> due = files.subList(turn.checked, Math.min(files.size(), turn.checked + (int) allowance));
+        // If one fails, neither the turn nor the allowance changes, so the next call checks it again.
         due.parallelStream().forEach(this::check);
-        due.forEach(checked -> files.addLast(files.removeFirst()));
         allowance -= due.size();
+        turn.checked += due.size();
+        if (turn.checked == files.size()) {
+            // The names of a large table's own files are not worth their memory until their next turn.
+            boolean keeps = !own || files.size() <= FOOTERS_PER_SECOND;
+            turns.remove(pathOf(turn.listing));
+            turns.put(pathOf(turn.listing), new Turn(turn.listing, keeps ? files : null));
+        }
     }
 
     private void check(Watched file) {
@@ -70,7 +94,7 @@ final class FooterScrubber {
     }
 
     private List<Watched> ownIn(Listing listing) {
-        return listing.bareFiles(file -> new Watched(pathOf(listing), layout.resolve(file.location()), null));
+        return listing.bareFiles(file -> new Watched(layout.resolve(file.location()), null));
     }
 
     private List<Watched> attachedIn(Listing listing, AttachedFileIO attached) {
@@ -79,7 +103,7 @@ final class FooterScrubber {
                     String location = layout.resolve(file.location());
                     int fingerprint = FooterCheck.fingerprint(io.newInputFile(location));
                     FooterCheck.compare(attached.newInputFile(location), file, attached.fields());
-                    return new Watched(pathOf(listing), location, fingerprint);
+                    return new Watched(location, fingerprint);
                 })
                 .toList();
     }

@@ -60,6 +60,7 @@ final class MisreadValueFinder {
 
     private Group judge(FileIO io, List<String> files, List<FileField> fields) {
         Map<String, List<Found>> byFile = files.parallelStream()
+                .filter(file -> !MisreadValues.isRuledOutBy(file))
                 .distinct()
                 .collect(toConcurrentMap(Function.identity(), file -> judge(io, file, fields)));
         // One of each kind is enough to refuse a reader.

@@ -32,6 +32,16 @@ final class RowsKept {
                                 earlier.sources().get(i), later.sources().get(i)));
     }
 
+    /** Whether the earlier cut's file stores keep their files for as long as the later cut is pinned. Only a fold ends a file's use. */
+    static boolean filesStay(Table earlier, Table later, long oldestHeld) {
+        return oldestHeld <= earlier.changedAt()
+                || later.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.FILES)
+                        .allMatch(source -> Objects.equals(
+                                source.files().snapshot(),
+                                earlier.source(source.name()).files().snapshot()));
+    }
+
     /**
      * Whether the file stores have gained exactly as many rows as have left the logs and row stores. Then none has gone to a row store,
      * where the snapshot would show it a second time, and none was given up.

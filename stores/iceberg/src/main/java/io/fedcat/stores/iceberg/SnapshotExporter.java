@@ -5,9 +5,8 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -73,7 +72,7 @@ public final class SnapshotExporter {
      */
     public TableMetadata export(Table table) {
         try {
-            return export(table, Duration.ZERO).join();
+            return export(table, OptionalLong.empty()).join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
@@ -82,15 +81,17 @@ public final class SnapshotExporter {
     /**
      * As {@link #export(Table)}, but it returns before the snapshot's files are durable, so that the next export can overlap with them.
      *
-     * @param maxLag for how long the snapshot may show rows where they were before a hand-off or a fold. It always has exactly the
-     *     cut's rows. With a lag, the stores are searched and checked in the background, and a snapshot costs only what has changed.
+     * @param oldestHeld for a busy table, the oldest version that is pinned for as long as the cut. Its stores are then searched and
+     *     checked in the background, and a snapshot costs only what has changed. It has exactly the cut's rows, but may show them where
+     *     they were before a hand-off, or before a fold that came after that version.
      */
-    public CompletableFuture<TableMetadata> export(Table table, Duration maxLag) {
+    public CompletableFuture<TableMetadata> export(Table table, OptionalLong oldestHeld) {
         if (last != null && last.metadata().isCompletedExceptionally()) {
             last = null;
             current = null;
         }
-        SnapshotContents extended = current == null ? null : extend(current, table, maxLag);
+        SnapshotContents extended =
+                current == null || oldestHeld.isEmpty() ? null : extend(current, table, oldestHeld.getAsLong());
         SnapshotContents contents = extended == null ? findAnew(table) : extended;
         current = contents;
         if (last == null || !showsTheSame(last.contents(), contents) || (extended == null && !isPresent(last))) {
@@ -99,7 +100,7 @@ public final class SnapshotExporter {
             }
             last = new Written(contents, writer.write(contents), writer.firstList());
         }
-        if (!maxLag.isZero()) {
+        if (oldestHeld.isPresent()) {
             Written newest = last;
             nextBase.follow(contents, () -> isPresent(newest));
         }
@@ -121,17 +122,18 @@ public final class SnapshotExporter {
     }
 
     /** Null if the stores must be searched. */
-    private @Nullable SnapshotContents extend(SnapshotContents known, Table table, Duration maxLag) {
-        if (maxLag.isZero() || nextBase.hasFailed() || !RowsKept.onlyBoundsAdvanced(known.table(), table)) {
+    private @Nullable SnapshotContents extend(SnapshotContents known, Table table, long oldestHeld) {
+        if (nextBase.hasFailed() || !RowsKept.onlyBoundsAdvanced(known.table(), table)) {
             return null;
         }
-        Duration usableFor = Collections.min(List.of(maxLag, REUSABLE_FOR));
-        boolean urgently =
-                known.base().age().compareTo(Collections.min(List.of(usableFor.dividedBy(2), BASE_OVERDUE_AFTER))) > 0;
+        boolean urgently = known.base().age().compareTo(BASE_OVERDUE_AFTER) > 0
+                || !RowsKept.filesStay(known.base().table(), table, oldestHeld);
         boolean changed = known.table().changedAt() != table.changedAt();
         SnapshotContents from =
                 changed || urgently ? nextBase.take(known, urgently).orElse(known) : known;
-        if (from.base().age().compareTo(usableFor) > 0 || !from.base().misfits().isEmpty()) {
+        if (from.base().age().compareTo(REUSABLE_FOR) > 0
+                || !RowsKept.filesStay(from.base().table(), table, oldestHeld)
+                || !from.base().misfits().isEmpty()) {
             return null;
         }
         if (from.table().changedAt() == table.changedAt() && !changed) {
