@@ -31,6 +31,9 @@ public final class CoverExtension {
 
     private static final Executor READERS = new SharedThreads("cover-extension", 32);
 
+    /** @param written those of its pieces that are new files, which no index lists */
+    public record Result(Cover cover, List<Cover.Piece> written) {}
+
     private final Stores stores;
     private final Table earlier;
     private final Table later;
@@ -48,7 +51,7 @@ public final class CoverExtension {
      * @param cover of whole files, up to the ends of the earlier cut
      * @throws StoreException if the change is large, a row does not fit the schema, or a store fails
      */
-    public Cover of(Cover cover) {
+    public Result of(Cover cover) {
         List<Cover.Piece> kept = new ArrayList<>();
         List<CompletableFuture<Cover.Piece>> written = new ArrayList<>();
         for (Source source : later.sources()) {
@@ -66,8 +69,9 @@ public final class CoverExtension {
                 correct(source, before, kept, written);
             }
         }
-        written.forEach(piece -> kept.add(Futures.await(piece)));
-        return new Cover(kept, List.of());
+        List<Cover.Piece> files = written.stream().map(Futures::await).toList();
+        kept.addAll(files);
+        return new Result(new Cover(kept, List.of()), files);
     }
 
     /** The publisher has mostly left them as files already. */

@@ -138,12 +138,16 @@ public final class TableCache {
      * @throws StoreException if rows cannot be read or do not fit the schema, or the table has no file store of its own
      */
     public Cover complete(Table table) {
-        return wholeFiles.complete(table, Rendering.Purpose.CALLER);
+        return wholeFiles.complete(table, List.of(), Rendering.Purpose.CALLER);
     }
 
-    /** As {@link #complete}, but rows that do not fit the schema are left as gaps. After a few in one lane, so is the rest of it. */
-    public Cover completeButForMisfits(Table table) {
-        return wholeFiles.complete(table, Rendering.Purpose.TOLERANT_CALLER);
+    /**
+     * As {@link #complete}, but rows that do not fit the schema are left as gaps. After a few in one lane, so is the rest of it.
+     *
+     * @param written durable files that a {@link CoverExtension} has written in the last seconds, under the same schema
+     */
+    public Cover completeButForMisfits(Table table, List<Cover.Piece> written) {
+        return wholeFiles.complete(table, written, Rendering.Purpose.TOLERANT_CALLER);
     }
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */

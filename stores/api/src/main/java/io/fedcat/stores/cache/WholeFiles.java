@@ -29,11 +29,18 @@ final class WholeFiles {
         this.nanoClock = nanoClock;
     }
 
-    synchronized Cover complete(Table table, Rendering.Purpose purpose) {
+    synchronized Cover complete(Table table, List<Cover.Piece> written, Rendering.Purpose purpose) {
         if (!TableCache.hasLaneRows(table)) {
             return new Cover(List.of(), List.of());
         }
         KnownChunks chunks = known(table);
+        chunks.expire();
+        chunks.offer(written.stream()
+                .map(piece -> new Chunk(
+                        piece.file(),
+                        ChunkSchema.of(table, table.source(piece.source()), TableCache.requireHome(table)),
+                        piece.ranges()))
+                .toList());
         while (true) {
             long began = nanoClock.getAsLong();
             List<SourceCover> covers = new Rendering(stores, table, chunks, purpose)

@@ -47,10 +47,11 @@ final class ContentsFinder {
     }
 
     /**
+     * @param written see {@link TableCache#completeButForMisfits}
      * @throws NotExportableException if no Iceberg snapshot can show the table's rows correctly
      * @throws StoreException if a store cannot be read or written
      */
-    synchronized SnapshotContents find(Table table) {
+    synchronized SnapshotContents find(Table table, List<Cover.Piece> written) {
         long began = System.nanoTime();
         Source home = TableCache.homeOf(table)
                 .orElseThrow(() -> new NotExportableException(
@@ -71,7 +72,7 @@ final class ContentsFinder {
         }
         Map<String, String> copies = new HashMap<>();
         manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
-        Cover cover = stores.cache(table).completeButForMisfits(table);
+        Cover cover = stores.cache(table).completeButForMisfits(table, written);
         Cover fitting = new Cover(cover.pieces(), List.of());
         List<MisfitFile> misfits = writeMisfits(table, cover, home);
         List<CachedFile> cached = Stream.concat(
@@ -80,7 +81,7 @@ final class ContentsFinder {
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
         SnapshotContents.Base base =
                 new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, misfits);
-        return new SnapshotContents(table, base, fitting, Masks.of(stores, table, base, fitting), misread);
+        return new SnapshotContents(table, base, fitting, List.of(), Masks.of(stores, table, base, fitting), misread);
     }
 
     /** @param paths is given the path of each data file's copy */

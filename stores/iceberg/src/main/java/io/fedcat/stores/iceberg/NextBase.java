@@ -44,17 +44,16 @@ final class NextBase {
     /**
      * Notes the contents that callers get now, and starts a search if their base is due.
      *
-     * @param snapshotIsPresent is asked in the background
+     * @param snapshotIsPresent is asked in the background, and waits until the snapshot is durable
      */
     void follow(SnapshotContents current, BooleanSupplier snapshotIsPresent) {
         newest.set(current.table());
         if (search == null && current.base().age().compareTo(EVERY) >= 0) {
             start(() -> {
-                SnapshotContents found = finder.find(current.table());
                 if (!snapshotIsPresent.getAsBoolean()) {
                     throw new MissingDataException("expected the files of the last snapshot; found them deleted");
                 }
-                return found;
+                return finder.find(current.table(), current.written());
             });
         }
     }

@@ -22,9 +22,11 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  *
  * @param base what was looked up in the stores, for this cut or for one a moment earlier
  * @param cover the rows that are not in the base's manifests, but for the misfits
+ * @param written those of its pieces that were written after the base was found
  * @param misread values of all the files that only some engines get wrong
  */
-record SnapshotContents(Table table, Base base, Cover cover, Masks masks, List<Misread> misread) {
+record SnapshotContents(
+        Table table, Base base, Cover cover, List<Cover.Piece> written, Masks masks, List<Misread> misread) {
     /**
      * @param foundAtNanos when the search for it began
      * @param store the table's own file store
@@ -56,9 +58,13 @@ record SnapshotContents(Table table, Base base, Cover cover, Masks masks, List<M
      * @param io through which to write the files that nobody has written yet
      */
     SnapshotContents extendedTo(Table later, Stores stores, SupportsPrefixOperations io) {
-        Cover extended = new CoverExtension(
+        CoverExtension.Result result = new CoverExtension(
                         stores, table, later, base.store().icebergCache().through(io))
                 .of(cover);
+        Cover extended = result.cover();
+        List<Cover.Piece> allWritten = Stream.concat(
+                        written.stream().filter(extended.pieces()::contains), result.written().stream())
+                .toList();
         Set<String> known =
                 cover.pieces().stream().map(piece -> piece.file().path()).collect(Collectors.toSet());
         List<CachedFile> added = extended.files().stream()
@@ -76,6 +82,7 @@ record SnapshotContents(Table table, Base base, Cover cover, Masks masks, List<M
                 later,
                 base,
                 extended,
+                allWritten,
                 extendedMasks,
                 Stream.concat(misread.stream(), found.stream()).toList());
     }

@@ -5,6 +5,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -115,7 +116,7 @@ public final class SnapshotExporter {
     private SnapshotContents findAnew(Table table) {
         current = null;
         nextBase.abandon();
-        SnapshotContents found = finder.find(table);
+        SnapshotContents found = finder.find(table, List.of());
         uploads = new Uploads(found.base().store().io());
         writer = null;
         return found;
