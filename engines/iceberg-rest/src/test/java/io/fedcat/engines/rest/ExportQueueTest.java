@@ -15,12 +15,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class ExportQueueTest {
-    private static final LongSupplier PINNED = () -> 3;
-
     private final AtomicLong now = new AtomicLong();
 
     /** The exports that have been started. Each runs when the test says so. */
@@ -30,10 +27,10 @@ class ExportQueueTest {
     void requestsThatArriveDuringAnExportShareTheNextAndNeverGetAnOlderVersion() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
-        CompletableFuture<Long> first = queue.request(at(5), PINNED);
-        CompletableFuture<Long> older = queue.request(at(4), PINNED);
-        CompletableFuture<Long> newest = queue.request(at(7), PINNED);
-        CompletableFuture<Long> newer = queue.request(at(6), PINNED);
+        CompletableFuture<Long> first = queue.request(at(5), () -> 3);
+        CompletableFuture<Long> older = queue.request(at(4), () -> 3);
+        CompletableFuture<Long> newest = queue.request(at(7), () -> 3);
+        CompletableFuture<Long> newer = queue.request(at(6), () -> 3);
 
         started.remove().run();
         assertThat(first).isCompletedWithValue(5L);
@@ -50,10 +47,10 @@ class ExportQueueTest {
     void noRequestGetsAnExportThatBeganBeforeIt() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
-        queue.request(at(5), PINNED);
+        queue.request(at(5), () -> 3);
         started.remove().run();
 
-        assertThat(queue.request(at(5), PINNED)).isNotDone();
+        assertThat(queue.request(at(5), () -> 3)).isNotDone();
         assertThat(started).hasSize(1);
     }
 
@@ -70,8 +67,8 @@ class ExportQueueTest {
                 Runnable::run,
                 now::get);
 
-        assertThat(queue.request(at(5), PINNED)).isCompletedExceptionally();
-        assertThat(queue.request(at(5), PINNED)).isCompletedWithValue(5L);
+        assertThat(queue.request(at(5), () -> 3)).isCompletedExceptionally();
+        assertThat(queue.request(at(5), () -> 3)).isCompletedWithValue(5L);
     }
 
     @Test
@@ -85,15 +82,15 @@ class ExportQueueTest {
                 Runnable::run,
                 now::get);
         for (int i = 0; i < 1000; i++) {
-            assertThat(queue.request(at(5), PINNED)).isCompletedWithValue(5L);
+            assertThat(queue.request(at(5), () -> 3)).isCompletedWithValue(5L);
         }
         assertThat(lags).hasSize(ExportQueue.BUSY_AFTER).containsOnly(OptionalLong.empty());
 
-        assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
+        assertThat(queue.request(at(6), () -> 3)).isCompletedWithValue(6L);
         assertThat(lags).last().isEqualTo(OptionalLong.of(3));
 
         now.addAndGet(Duration.ofMinutes(1).toNanos());
-        assertThat(queue.request(at(6), PINNED)).isCompletedWithValue(6L);
+        assertThat(queue.request(at(6), () -> 3)).isCompletedWithValue(6L);
         assertThat(lags).as("after a pause").last().isEqualTo(OptionalLong.empty());
     }
 
@@ -109,7 +106,7 @@ class ExportQueueTest {
                 now::get);
         List<CompletableFuture<Long>> replies = new ArrayList<>();
         for (long version = 1; version <= 20; version++) {
-            replies.add(queue.request(at(version), PINNED));
+            replies.add(queue.request(at(version), () -> 3));
         }
         assertThat(uploads).hasSize(ExportQueue.MAX_UNFINISHED);
 
