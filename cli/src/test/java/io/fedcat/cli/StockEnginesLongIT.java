@@ -240,7 +240,7 @@ class StockEnginesLongIT {
                 .join()
                 .orThrow();
         WorkerContext context = WorkerContext.of(client, stores, name, "test");
-        for (int part = 0; part < 3; part++) {
+        for (long part = 0; part < 3; part++) {
             new Ingester(context, "log")
                     .write(LongStream.range(10 * part, 10 * part + 10)
                             .mapToObj(id -> Map.of("id", id))
@@ -260,7 +260,7 @@ class StockEnginesLongIT {
             }
         }
         long sum = sumBelow(30);
-        for (int edit = 0; edit < 2; edit++) {
+        for (long edit = 0; edit < 2; edit++) {
             PinnedCut cut = client.cut(name).join();
             RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
             for (long id = 9 * edit; id < 30; id += 10) {

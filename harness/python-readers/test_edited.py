@@ -1,0 +1,30 @@
+"""PyIceberg and Polars leave out the rows that statements have deleted or replaced, also when they only count."""
+
+import unittest
+
+import polars as pl
+
+import rig
+
+
+class EditedTest(unittest.TestCase):
+    def test_dead_rows_are_hidden_in_files_and_in_the_log(self) -> None:
+        shared = rig.shared()
+        table = shared.create("edited", {"id": "long", "port": "string"})
+        shared.ingest(table, ({"id": n, "port": "Busan"} for n in range(20)))
+        shared.drain(table, "log", "files")
+        shared.ingest(table, ({"id": n, "port": "Busan"} for n in range(20, 40)))
+        ports = {n: "Busan" for n in range(40)}
+        for last_digit in (0, 7):
+            shared.run("sql", f"DELETE FROM {table} WHERE id % 10 = {last_digit}")
+            shared.run("sql", f"UPDATE {table} SET port = 'Tema' WHERE id % 10 = {last_digit + 1}")
+            ports = {n: "Tema" if n % 10 == last_digit + 1 else port for n, port in ports.items() if n % 10 != last_digit}
+
+            loaded = shared.front.load_table(table)
+            scan = pl.scan_iceberg(loaded)
+            for read in (loaded.scan().to_arrow(), scan.collect().to_arrow()):
+                self.assertEqual(sorted((row["id"], row["port"]) for row in read.to_pylist()), sorted(ports.items()))
+            self.assertEqual(loaded.scan().count(), len(ports))
+            self.assertEqual(scan.select(pl.len()).collect().item(), len(ports))
+            self.assertEqual(loaded.scan("id = 10").to_arrow().num_rows, 0)
+            self.assertEqual(scan.filter(pl.col("id") == 10).collect().height, 0)
