@@ -119,7 +119,11 @@ class BadInputTest {
     @Test
     void aMappingThatDoesNotMatchTheColumns() {
         Map<String, String> mapping = new HashMap<>(Map.of("id", "k", "pallets", "p", "weight", "w"));
-        f.refuse(BAD_MAPPING, attachLog(mapping), "none for 'price'");
+        for (String unusable :
+                List.of("epoch_millis(eur)", "epoch_ms(eur)", "record_header()", "record_timestamp(x)")) {
+            mapping.put("price", unusable);
+            f.refuse(BAD_MAPPING, attachLog(mapping), unusable);
+        }
         mapping.put("price", "p");
         f.refuse(BAD_MAPPING, attachLog(mapping), "another column");
         mapping.putAll(Map.of("price", "eur", "colour", "c"));

@@ -9,6 +9,7 @@ import static io.fedcat.model.error.ErrorCode.WRONG_SOURCE_KIND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
@@ -163,6 +164,24 @@ class LogSourceTest {
         f.save(f.alter(new SchemaEdit.Rename("pallets", "units")));
 
         f.refuse(BAD_MAPPING, attach(SourceSpec.log("topic", TOPIC, 2)), "\"units\": \"pallets\"");
+    }
+
+    @Test
+    void aLogsMappingNamesOnlyTheExceptionsAmongWhichAreRenamedColumns() {
+        f.save(f.alter(new SchemaEdit.Rename("pallets", "units")));
+        f.refuse(BAD_MAPPING, attach(mapped(Map.of("id", "record_key()"))), "\"units\": \"pallets\"");
+        assertThat(f.table().level()).isEqualTo(FormatLevel.OLDEST);
+
+        f.save(attach(mapped(Map.of("id", "record_key()", "units", "pallets"))));
+
+        assertThat(f.table().source("topic").mapping())
+                .extracting(Field::name)
+                .containsExactly("record_key()", "pallets", "weight", "price");
+        assertThat(f.table().level()).as("an earlier reader would find nulls").isEqualTo(FormatLevel.LEVEL_12);
+    }
+
+    private static SourceSpec mapped(Map<String, String> mapping) {
+        return new SourceSpec("topic", SourceKind.LOG, TOPIC, 2, LaneVector.EMPTY, null, 0, mapping);
     }
 
     @Test

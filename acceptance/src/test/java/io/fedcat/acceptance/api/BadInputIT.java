@@ -85,7 +85,7 @@ class BadInputIT {
         long schema = events.firstSchemaId();
         List<LaneRange> overlapping = List.of(LaneRange.of(0, 60, 80), LaneRange.of(0, 70, 90));
         List<LaneRange> next = List.of(LaneRange.of(0, 60, 80));
-        SourceSpec missesAColumn = new SourceSpec(
+        SourceSpec namesNoColumn = new SourceSpec(
                 "more",
                 SourceKind.LOG,
                 "/more",
@@ -93,7 +93,7 @@ class BadInputIT {
                 LaneVector.EMPTY,
                 null,
                 0,
-                Map.of("event_id", "id", "weight", "kg"));
+                Map.of("event_id", "id", "weight", "kg", "seen_in", "at"));
         return Stream.of(
                 arguments(ErrorCode.UNKNOWN_TABLE, "no.such", new Publish(MISSING, LOG, writer, 0, next)),
                 arguments(ErrorCode.UNKNOWN_TABLE, "no.such", new DropTable(MISSING, schema)),
@@ -127,7 +127,7 @@ class BadInputIT {
                         ErrorCode.NARROWING_TYPE,
                         "decimal(8,2)",
                         events.alter(new SchemaEdit.Widen("weight", ColumnType.decimal(8, 2)))),
-                arguments(ErrorCode.BAD_MAPPING, "seen_at", new AttachSource(TABLE, schema, missesAColumn)),
+                arguments(ErrorCode.BAD_MAPPING, "seen_in", new AttachSource(TABLE, schema, namesNoColumn)),
                 arguments(ErrorCode.BAD_SCHEMA, "event_id", events.alter(new SchemaEdit.Drop("event_id"))));
     }
 

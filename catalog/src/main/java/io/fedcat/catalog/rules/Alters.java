@@ -79,7 +79,7 @@ final class Alters {
             return "widen " + column.name() + " to " + widen.type();
         }
         if (edit instanceof SchemaEdit.Remap remap) {
-            requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field());
+            requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field(), draft.level());
             return "remap " + column.name() + " in " + remap.source();
         }
         columns.drop(column);

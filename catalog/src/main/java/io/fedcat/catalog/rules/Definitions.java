@@ -3,6 +3,7 @@ package io.fedcat.catalog.rules;
 import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.Marks;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
@@ -25,6 +26,7 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -48,7 +50,7 @@ final class Definitions {
                 List.of(),
                 draft.catalogId());
         for (SourceSpec spec : create.sources()) {
-            table = attached(table, spec, draft.version());
+            table = attached(table, spec, draft);
             // Each source repeats the names of all columns, so the whole table may be many times the request.
             draft.requireRoomFor(
                     table.name(), TableState.of(table, editor.lastId()).estimatedBytes());
@@ -84,10 +86,10 @@ final class Definitions {
             requireUnusedRowStoreName(state, attach.source().name());
         }
         if (attach.source().kind() == SourceKind.LOG
-                && attach.source().mapping().isEmpty()) {
-            requireKeysAreNames(state, attach.source().name());
+                && (attach.source().mapping().isEmpty() || draft.level().has(FormatLevel.LEVEL_12))) {
+            requireKeysAreNames(state, attach.source());
         }
-        state = state.with(attached(state.table(), attach.source(), draft.version()));
+        state = state.with(attached(state.table(), attach.source(), draft));
         Source source = state.table().source(attach.source().name());
         state = state.withAttached(source.name(), draft.version());
         if (source.kind() == SourceKind.LOG) {
@@ -347,20 +349,25 @@ final class Definitions {
     }
 
     /**
-     * A log without a mapping reads each column from the key of its name. After a rename or a remap, producers send
+     * A log reads each column that its mapping leaves out from the key of its name. After a rename or a remap, producers send
      * another key, so the column would be null in every record, and hand-offs would make that permanent.
      */
-    private static void requireKeysAreNames(TableState state, String log) {
+    private static void requireKeysAreNames(TableState state, SourceSpec log) {
+        Set<String> named =
+                log.mapping().keySet().stream().map(ColumnEditor::key).collect(Collectors.toSet());
         Map<Integer, String> keys = state.intake().keysIn(state.table());
         String others = state.table().schema().columns().stream()
+                .filter(column -> !named.contains(ColumnEditor.key(column.name())))
                 .filter(column -> !keys.getOrDefault(column.id(), column.name()).equals(column.name()))
                 .map(column -> "\"%s\": \"%s\"".formatted(column.name(), keys.get(column.id())))
                 .collect(Collectors.joining(", "));
         if (!others.isEmpty()) {
             throw ErrorCode.BAD_MAPPING.exception(
-                    "expected '%s' to have a 'mapping' with a key for every column; found none. Another log of the table read"
+                    "expected '%s' to have a 'mapping' with a key for %s. Another log of the table read"
                             + " these columns from other keys than their names: {%.2000s}",
-                    log, others);
+                    log.name(),
+                    log.mapping().isEmpty() ? "every column; found none" : "more columns; found too few",
+                    others);
         }
     }
 
@@ -375,7 +382,7 @@ final class Definitions {
         }
     }
 
-    private static Table attached(Table table, SourceSpec spec, long version) {
+    private static Table attached(Table table, SourceSpec spec, Draft draft) {
         requirePlainUrl(spec.name(), spec.kind(), spec.location());
         for (Source other : table.sources()) {
             // Two sources on one store could show a row twice, and collecting for one would delete from the other.
@@ -387,8 +394,8 @@ final class Definitions {
             }
         }
         List<Source> sources = new ArrayList<>(table.sources());
-        sources.add(Sources.of(spec, table, version));
-        return redefined(table, version, table.schema().columns(), sources);
+        sources.add(Sources.of(spec, table, draft.version(), draft.level()));
+        return redefined(table, draft.version(), table.schema().columns(), sources);
     }
 
     /** The table under a new schema. */

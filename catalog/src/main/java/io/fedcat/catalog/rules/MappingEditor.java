@@ -2,6 +2,7 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Fields;
 import io.fedcat.catalog.tables.Marks;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -9,6 +10,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -81,7 +83,13 @@ final class MappingEditor {
     }
 
     /** Maps a column to a field that may hold values already. */
-    void map(Column column, String name) {
+    void map(Column column, String name, FormatLevel level) {
+        if (source.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_12)) {
+            LogField.parse(name).objection(column.type()).ifPresent(expected -> {
+                throw ErrorCode.BAD_MAPPING.exception(
+                        "expected for '%s' in '%s' %s; found '%s'", column.name(), source.name(), expected, name);
+            });
+        }
         requireUsable(column, name);
         byColumn.remove(column.id());
         if (isTaken(name)) {

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Marks;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.FileToken;
@@ -25,7 +26,7 @@ final class Sources {
     private Sources() {}
 
     /** Every field is exposed, so that no work done before the source was attached can apply to it. */
-    static Source of(SourceSpec spec, Table table, long version) {
+    static Source of(SourceSpec spec, Table table, long version, FormatLevel level) {
         Source unmapped = withBounds(spec, version);
         Map<String, String> named = new TreeMap<>();
         spec.mapping().forEach((column, field) -> {
@@ -39,10 +40,10 @@ final class Sources {
             String field = spec.mapping().isEmpty()
                     ? defaultField(unmapped, column, besideAttached)
                     : named.remove(ColumnEditor.key(column.name()));
-            if (field == null) {
+            if (field == null && !(spec.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_12))) {
                 throw badMapping(spec, "none for", column.name());
             }
-            mapping.map(column, field);
+            mapping.map(column, field == null ? defaultField(unmapped, column, besideAttached) : field, level);
         }
         if (!named.isEmpty()) {
             throw badMapping(

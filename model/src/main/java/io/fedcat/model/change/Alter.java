@@ -3,6 +3,7 @@ package io.fedcat.model.change;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 
@@ -33,6 +34,9 @@ public record Alter(
 
     @Override
     public FormatLevel level() {
-        return noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+        return edits.stream()
+                .map(edit ->
+                        edit instanceof SchemaEdit.Remap remap ? LogField.levelOf(remap.field()) : FormatLevel.OLDEST)
+                .reduce(noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST, FormatLevel::max);
     }
 }

@@ -5,6 +5,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param start each lane's first position; empty for all 0
  * @param snapshot the history that a file store already holds
  * @param fieldOffset see {@link Source}
- * @param mapping the field of every column, by the column's name; empty for the {@link Source#freshField}s. A field
+ * @param mapping the field of every column, by the column's name; empty for the {@link Source#freshField}s. A log's may name
+ *     only the exceptions, from level 12 on. A field
  *     that is, or could become, another column's fresh field in a row or file store is refused.
  * @param identity of a log, if it is known; see {@link io.fedcat.model.table.LaneBounds}. For another store it is the
  *     {@linkplain Source#marker marker} that was left there.
@@ -105,7 +107,7 @@ public record SourceSpec(
     public FormatLevel level() {
         return snapshot != null && ExistingSnapshot.describesFields(snapshot.metadata())
                 ? FormatLevel.LEVEL_12
-                : FormatLevel.OLDEST;
+                : mapping.values().stream().map(LogField::levelOf).reduce(FormatLevel.OLDEST, FormatLevel::max);
     }
 
     public static SourceSpec log(String name, String location, int lanes) {

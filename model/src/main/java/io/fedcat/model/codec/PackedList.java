@@ -32,6 +32,9 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     /** Every commit to a table asks for it. Threads may race to set it, since each would find the same. */
     private volatile long knownBytes = -1;
 
+    /** 1 or 0 once {@link #hasAny} knows. Threads may race to set it too. */
+    private volatile byte knownToHaveAny = -1;
+
     private PackedList(Packing<T> packing, List<Chunk<T>> chunks, int[] ends) {
         this.packing = packing;
         this.chunks = chunks;
@@ -74,6 +77,14 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     public <S> Stream<S> summaries(Function<List<T>, S> summarise) {
         return chunks.stream()
                 .map(chunk -> isLong() ? chunk.summary(packing, summarise) : summarise.apply(chunk.items(packing)));
+    }
+
+    /** @param test always the same one for lists of one kind, since the answer is kept */
+    public boolean hasAny(Predicate<T> test) {
+        if (knownToHaveAny < 0) {
+            knownToHaveAny = (byte) (stream().anyMatch(test) ? 1 : 0);
+        }
+        return knownToHaveAny > 0;
     }
 
     /** In order, at least the items of those chunks whose {@linkplain #summaries summary} passes a test. */

@@ -79,6 +79,12 @@ public record Source(
         return freshField(kind, lifted ? LAST_OWNER_FIELD : fieldOffset, column);
     }
 
+    boolean hasFieldsBeyondPaths() {
+        return kind == SourceKind.LOG
+                && PackedList.of(Field.PACKING, mapping)
+                        .hasAny(field -> !LogField.parse(field.name()).isPath());
+    }
+
     /** The bounds of a log or a row store. */
     public LaneBounds lanes() {
         if (bounds instanceof LaneBounds lanes) {

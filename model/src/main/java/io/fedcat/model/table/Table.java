@@ -38,9 +38,11 @@ public record Table(
         this(name, id, changedAt, schema, sources, CatalogId.NONE);
     }
 
-    /** The level that a client must support, or it would misread this table. An earlier one would show dead rows. */
+    /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
-        return edits().any() ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+        return edits().any() || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
+                ? FormatLevel.LEVEL_12
+                : FormatLevel.OLDEST;
     }
 
     /** The first file store that is the table's own. It holds the table's edits, and cannot be detached once there are any. */
@@ -68,7 +70,7 @@ public record Table(
 
     /** Every kind of cut passes through this. */
     public void requireReadableBy(FormatLevel client) {
-        if (!client.has(level())) {
+        if (!client.has(FormatLevel.NEWEST) && !client.has(level())) {
             client.requireOfClient(level(), "the table " + name);
         }
     }

@@ -9,18 +9,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * How databases and spreadsheets export values, where that has one meaning. Only a user's input is read so: a log's records must read the
  * same in every release.
  */
 final class Spellings {
-    private static final Pattern SHORT_OFFSET =
-            Pattern.compile("(.{1,40}:\\d\\d(?:\\.\\d+)?) ?([+-]\\d\\d):?(\\d\\d)?");
-    private static final Pattern NAMED_UTC = Pattern.compile(" ?(UTC|GMT)$");
     private static final ObjectWriter JSON = new JsonMapper().writer();
 
     private Spellings() {}
@@ -33,7 +27,6 @@ final class Spellings {
         }
         return switch (type.kind()) {
             case BOOLEAN -> truth(text.strip());
-            case TIMESTAMPTZ -> withOffset(text.strip());
             // No base64 has a backslash.
             case BINARY -> text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : text;
             case STRING -> text;
@@ -60,13 +53,6 @@ final class Spellings {
             case "false", "f", "no", "0" -> "false";
             default -> text;
         };
-    }
-
-    private static String withOffset(String text) {
-        Matcher parts = SHORT_OFFSET.matcher(text);
-        return parts.matches()
-                ? parts.group(1) + parts.group(2) + ":" + Objects.requireNonNullElse(parts.group(3), "00")
-                : NAMED_UTC.matcher(text).replaceFirst("Z");
     }
 
     private static String json(Object value) {

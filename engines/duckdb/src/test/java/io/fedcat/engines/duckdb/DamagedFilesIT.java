@@ -93,19 +93,37 @@ class DamagedFilesIT {
     }
 
     /** The damage is to the file's first bytes, which no page's checksum covers and DuckDB does not look at. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void damageWhileAQueryRunsFailsIt(int mostListedFiles) throws IOException {
-        TestTable table = CATALOG.create("t.meanwhile" + mostListedFiles);
+    @Test
+    void damageWhileAQueryRunsFailsIt() throws IOException {
+        TestTable table = CATALOG.create("t.meanwhile");
         table.put(FILES, 0, 200_000, id -> Map.of());
-        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(1, 1024, mostListedFiles));
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(1, 1024, 100));
 
-        try (QueryResult result = engine.query(
-                "SELECT id, repeat(id::VARCHAR, 50) FROM t.meanwhile" + mostListedFiles, CATALOG.newest())) {
+        try (QueryResult result =
+                engine.query("SELECT id, repeat(id::VARCHAR, 50) FROM t.meanwhile", CATALOG.newest())) {
             result.next();
             try (RandomAccessFile file =
                     new RandomAccessFile(table.files().get(0).toFile(), "rw")) {
                 file.write('Q');
+            }
+
+            assertThatThrownBy(result::toList).hasMessageContaining("damaged");
+        }
+    }
+
+    /** A file that is not listed to DuckDB is decoded from bytes that were checked in the heap, a row group at a time. */
+    @Test
+    void damageWhileAQueryReadsAFileAsRowsFailsItToo() throws IOException {
+        TestTable table = CATALOG.create("t.asrows");
+        table.put(FILES, 0, 400_000, id -> Map.of());
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), new SqlOptions(1, 1024, 0));
+
+        try (QueryResult result = engine.query("SELECT id, repeat(id::VARCHAR, 50) FROM t.asrows", CATALOG.newest())) {
+            result.next();
+            for (Path path : table.files()) {
+                try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                    file.write(new byte[(int) file.length()]);
+                }
             }
 
             assertThatThrownBy(result::toList).hasMessageContaining("damaged");

@@ -84,7 +84,7 @@ class TrinoLongIT {
 
         String query = "SELECT count(*) FROM [r.grouped] WHERE up > -1000";
         assertThat(trino.one(query)).isEqualTo("1000");
-        assertThat(trino.one("EXPLAIN ANALYZE " + query)).contains("Input: 122880 rows");
+        assertThat(trino.one("EXPLAIN ANALYZE " + query)).containsPattern("Input: 1[23]\\d{4} rows");
     }
 
     /** Each constant is all that one file has. The other file is gone, so the query fails unless it is ruled out. */

@@ -1,8 +1,11 @@
 package io.fedcat.stores.row;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ScalarType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -20,6 +23,10 @@ import java.util.UUID;
  * </pre>
  */
 public final class BytesColumn extends BatchColumn {
+    /** A longer string is made as an object, whose length counts against the {@link RowLength}. */
+    static final int MAX_SHORTCUT = 4096;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final int FIXED_LENGTH = 16;
     private static final int USUAL_LENGTH = 8;
     private static final byte[] NONE = new byte[0];
@@ -55,6 +62,27 @@ public final class BytesColumn extends BatchColumn {
     public void setBytes(int row, byte[] bytes, int offset, int length) {
         int start = reserve(row, length);
         System.arraycopy(bytes, offset, data, start, length);
+    }
+
+    /** Sets a string without making one, if it is short and all ASCII. Otherwise the row is still to be set. */
+    public boolean trySetAscii(int row, byte[] text, int offset, int length) {
+        boolean fits = length <= MAX_SHORTCUT && isAscii(text, offset, length);
+        if (fits) {
+            setBytes(row, text, offset, length);
+        }
+        return fits;
+    }
+
+    static boolean isAscii(byte[] text, int offset, int length) {
+        long all = 0;
+        int at = offset;
+        for (; at <= offset + length - Long.BYTES; at += Long.BYTES) {
+            all |= (long) LONGS.get(text, at);
+        }
+        for (; at < offset + length; at++) {
+            all |= text[at];
+        }
+        return (all & 0x8080808080808080L) == 0;
     }
 
     /** Sets a string without making one, if it is all ASCII. Otherwise the row is still to be set. */

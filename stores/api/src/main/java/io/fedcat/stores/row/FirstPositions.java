@@ -11,8 +11,8 @@ final class FirstPositions {
     private final MarkChain marks;
     private final List<Field> fields;
 
-    /** Threads may race to set it, since each goes on with the one that it checked or made. */
-    private volatile @Nullable Lane last;
+    /** A few, since threads read different lanes at once. They may race to set one, and each goes on with the one that it checked or made. */
+    private final @Nullable Lane[] recent;
 
     private static final class Lane {
         final int number;
@@ -27,19 +27,21 @@ final class FirstPositions {
     FirstPositions(MarkChain marks, List<Field> fields) {
         this.marks = marks;
         this.fields = fields;
+        this.recent = new Lane[marks.isEmpty() ? 1 : 256];
     }
 
     /** For each field, the first position at which it has values. The array must not be changed. */
     long[] in(int lane) {
-        Lane known = last;
-        if (known == null || (known.number != lane && !marks.isEmpty())) {
+        int place = lane & (recent.length - 1);
+        Lane known = recent[place];
+        if (known == null || (known.number != lane && recent.length > 1)) {
             Map<Integer, Long> byColumn = marks.firstPositions(lane);
             known = new Lane(
                     lane,
                     fields.stream()
                             .mapToLong(field -> byColumn.getOrDefault(field.column(), 0L))
                             .toArray());
-            last = known;
+            recent[place] = known;
         }
         return known.positions;
     }

@@ -1,5 +1,8 @@
 package io.fedcat.stores.row;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -7,27 +10,28 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's records as JSON objects in UTF-8, whose keys are the mapping's fields. A field with dots, such as
- * {@code route.origin}, is the key of exactly that name if the record has one, and otherwise a path through nested
- * objects. A missing field is null, and keys that no column is mapped to are ignored. A value is a JSON number or
- * boolean, or {@link Values text}. An ingest's records also have a {@link Stamp}. It is safe for any number of
- * threads.
+ * A log's records as JSON objects in UTF-8, whose keys are the mapping's fields. A field is the key of exactly its name if the record
+ * has one, as an ingest's records do, and otherwise what the {@linkplain LogField name says}, such as the path {@code route.origin}.
+ * A missing field is null, and keys that no column is mapped to are ignored. A value is a JSON number or boolean, or
+ * {@link Values text}, and an object or array is its own text in a column of strings. An ingest's records also have a {@link Stamp}.
+ * It is safe for any number of threads.
  */
 public final class JsonRecords {
     /** A record is checked in pieces, since it may be far longer than the columns that are read of it. */
@@ -38,6 +42,9 @@ public final class JsonRecords {
                     .maxStringLength(RowLength.MAX_READ)
                     .build())
             .build();
+
+    private static final JsonMapper TREES = new JsonMapper();
+    private static final byte[] BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     /** What a record may hold for a field besides a value. The last two fit no column, and name themselves in errors. */
     private enum Special {
@@ -57,69 +64,90 @@ public final class JsonRecords {
         }
     }
 
-    /** A longer string would take much more memory as the parser's array of characters. */
-    private static final int MAX_COPIED_CHARACTERS = 4096;
-
-    /** Sets a column's row from the parser's token without making an object, if that surely gives what {@link Values} would. */
-    private interface Shortcut {
-        Shortcut NONE = (json, column, row) -> false;
-
-        boolean trySet(JsonParser json, BatchColumn column, int row) throws IOException;
-    }
-
     /** One record on its way into a batch. */
     private final class Decoding {
         private final int lane;
         private final long position;
+        private final byte[] bytes;
+        private final int offset;
         private final Batch.Builder batch;
 
-        /** What the record's own keys hold, by column. */
-        private final @Nullable Object[] own = new Object[projection.size()];
+        /** By column, what the key of exactly its field's name holds. */
+        private final @Nullable Object[] own = new Object[shortcuts.length];
 
-        /** What the objects inside it hold. */
-        private final @Nullable Object[] nested = parents.isEmpty() ? own : new Object[projection.size()];
+        /** What its path leads to, if that is another place. */
+        private @Nullable Object @Nullable [] derived;
 
         /** Of the strings that have been taken, so that a row which is too long is never held whole. */
         private long length;
 
-        Decoding(int lane, long position, Batch.Builder batch) {
+        private @Nullable Stamp stamp;
+
+        Decoding(int lane, long position, byte[] bytes, int offset, Batch.Builder batch) {
             this.lane = lane;
             this.position = position;
+            this.bytes = bytes;
+            this.offset = offset;
             this.batch = batch;
         }
 
-        /**
-         * Reads the object that the parser has just entered.
-         *
-         * @param prefix the object's path and a dot, or nothing for the record itself
-         * @return the object's stamp, if it has one
-         */
-        @Nullable
-        Stamp readObject(JsonParser json, String prefix) throws IOException {
-            @Nullable Object[] values = prefix.isEmpty() ? own : nested;
-            Stamp stamp = null;
-            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-                String path = prefix.isEmpty() ? key : prefix + key;
-                JsonToken token = json.nextToken();
-                if (token == JsonToken.VALUE_STRING && path.equals(Stamp.KEY)) {
-                    stamp = new Stamp(json.getText());
-                }
-                Integer column = columnByKey.get(path);
-                if (column != null) {
-                    values[column] = values[column] == null ? read(json, column, prefix.isEmpty()) : Special.REPEATED;
-                }
-                if (token == JsonToken.START_OBJECT && parents.contains(path)) {
-                    readObject(json, path + ".");
-                } else {
-                    json.skipChildren();
+        /** Reads the value that the parser has just come to. */
+        void read(JsonParser json, JsonToken token, JsonPath place, boolean isOwnKey) throws IOException {
+            int named = isOwnKey ? place.named() : -1;
+            if (token.isStructStart()) {
+                readNested(json, token, place, named);
+                return;
+            }
+            if (named >= 0) {
+                own[named] = own[named] == null ? scalar(json, token, named, Format.PLAIN, true) : Special.REPEATED;
+            }
+            for (int column : place.derived()) {
+                if (column != named) {
+                    // What the record's own key holds must not be overwritten in the batch.
+                    derive(column, scalar(json, token, column, formatOf(column), own[column] == null));
                 }
             }
-            return stamp;
         }
 
-        void end(@Nullable Stamp stamp) {
+        private void readNested(JsonParser json, JsonToken token, JsonPath place, int named) throws IOException {
+            boolean isWanted = named >= 0 || place.derived().length > 0;
+            long start = isWanted ? json.currentTokenLocation().getByteOffset() : 0;
+            if (token == JsonToken.START_OBJECT && place.isParent()) {
+                readFields(json, place);
+            } else {
+                json.skipChildren();
+            }
+            int count = isWanted ? (int) (json.currentLocation().getByteOffset() - start) : 0;
+            if (named >= 0) {
+                own[named] = own[named] == null ? nested(named, Format.PLAIN, (int) start, count) : Special.REPEATED;
+            }
+            for (int column : place.derived()) {
+                if (column != named) {
+                    derive(column, nested(column, formatOf(column), (int) start, count));
+                }
+            }
+        }
+
+        @SuppressWarnings("ReferenceEquality") // There is one root.
+        private void readFields(JsonParser json, JsonPath object) throws IOException {
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                JsonToken token = json.nextToken();
+                JsonPath place = object.child(key);
+                if (place == null) {
+                    json.skipChildren();
+                    continue;
+                }
+                if (place == ofStamp && token == JsonToken.VALUE_STRING) {
+                    stamp = new Stamp(json.getText());
+                }
+                read(json, token, place, object == root);
+            }
+        }
+
+        void end(@Nullable Object @Nullable [] outside) {
             for (int i = 0; i < own.length; i++) {
-                Object found = own[i] == null ? nested[i] : own[i];
+                Object found = own[i] == null && derived != null ? derived[i] : own[i];
+                found = found == null && outside != null ? outside[i] : found;
                 own[i] = found == Special.NULL ? null : found;
             }
             if (stamp != null) {
@@ -128,14 +156,45 @@ public final class JsonRecords {
             projection.add(lane, position, own, batch);
         }
 
-        /** @param isOwn whether the key is the record's own. One of a nested object must not overwrite that in the batch. */
-        private Object read(JsonParser json, int column, boolean isOwn) throws IOException {
-            if (json.hasToken(JsonToken.VALUE_STRING)) {
+        private void derive(int column, Object value) {
+            if (derived == null) {
+                derived = new Object[own.length];
+            }
+            derived[column] = derived[column] == null ? value : Special.REPEATED;
+        }
+
+        private Object scalar(JsonParser json, JsonToken token, int column, Format format, boolean maySet)
+                throws IOException {
+            if (token == JsonToken.VALUE_NULL) {
+                return Special.NULL;
+            }
+            if (token == JsonToken.VALUE_STRING) {
                 countString(json);
             }
-            return isOwn && shortcuts[column].trySet(json, batch.column(column), batch.row())
-                    ? Projection.IN_BATCH
-                    : stored(json, projection.types().get(column));
+            if (maySet && shortcuts[column].trySet(json, token, batch.column(column), batch.row())) {
+                return Projection.IN_BATCH;
+            }
+            return format == Format.PLAIN
+                    ? stored(json, projection.types().get(column))
+                    : new Encoded(inFormat(json, token, format), format);
+        }
+
+        private Object nested(int column, Format format, int start, int count) throws IOException {
+            if (format == Format.DEBEZIUM_DECIMAL && count <= BytesColumn.MAX_SHORTCUT) {
+                return new Encoded(TREES.readValue(bytes, offset + start, count, Object.class), format);
+            }
+            if (projection.types().get(column).kind() != ColumnType.Kind.STRING) {
+                return Special.NESTED;
+            }
+            length += count;
+            if (length > RowLength.MAX_READ) {
+                throw projection.tooLong(lane, position);
+            }
+            return new String(bytes, offset + start, count, UTF_8);
+        }
+
+        private Format formatOf(int column) {
+            return projection.logFields().get(column).format();
         }
 
         private void countString(JsonParser json) throws IOException {
@@ -152,26 +211,18 @@ public final class JsonRecords {
     }
 
     private final Projection projection;
+    private final JsonShortcut[] shortcuts;
     private final boolean wantsWholeRecords;
-    private final Shortcut[] shortcuts;
-
-    private final Map<String, Integer> columnByKey = new HashMap<>();
-
-    /** Each beginning of a field that a dot follows. Only the objects at these paths are looked into. */
-    private final Set<String> parents = new HashSet<>();
+    private final JsonPath root;
+    private final JsonPath ofStamp;
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
         this.wantsWholeRecords = projection.fields().equals(List.of(Projection.WHOLE_RECORD));
-        this.shortcuts =
-                projection.types().stream().map(JsonRecords::shortcutFor).toArray(Shortcut[]::new);
-        for (int i = 0; i < projection.size(); i++) {
-            String field = projection.fields().get(i).name();
-            columnByKey.put(field, i);
-            for (int dot = field.indexOf('.'); dot >= 0; dot = field.indexOf('.', dot + 1)) {
-                parents.add(field.substring(0, dot));
-            }
-        }
+        this.shortcuts = new JsonShortcut[projection.size()];
+        Arrays.setAll(shortcuts, column -> JsonShortcut.of(projection, column));
+        this.root = JsonPath.rootOf(projection);
+        this.ofStamp = requireNonNull(root.child(Stamp.KEY));
     }
 
     /**
@@ -180,16 +231,31 @@ public final class JsonRecords {
      * @throws io.fedcat.stores.error.MisfitException if it is not one JSON object, or does not fit the columns
      */
     public void decode(int lane, long position, byte[] bytes, int offset, int length, Batch.Builder batch) {
+        decode(lane, position, bytes, offset, length, null, batch);
+    }
+
+    /** @param outside by column, what the record has outside its value, as {@link Projection#fit} takes it */
+    public void decode(
+            int lane,
+            long position,
+            byte[] bytes,
+            int offset,
+            int length,
+            @Nullable Object @Nullable [] outside,
+            Batch.Builder batch) {
         if (!isUtf8(bytes, offset, length)) {
             throw projection.misfit(lane, position, "expected JSON in UTF-8; found other bytes");
         }
-        Decoding record = new Decoding(lane, position, batch);
-        Stamp stamp;
-        try (JsonParser json = JSON.createParser(bytes, offset, length)) {
+        // The parser would skip a byte order mark too, but count its places from before it.
+        int skipped = Arrays.equals(bytes, offset, offset + Math.min(length, BOM.length), BOM, 0, BOM.length)
+                ? BOM.length
+                : 0;
+        Decoding record = new Decoding(lane, position, bytes, offset + skipped, batch);
+        try (JsonParser json = JSON.createParser(bytes, offset + skipped, length - skipped)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
-            stamp = record.readObject(json, "");
+            record.read(json, JsonToken.START_OBJECT, root, false);
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
@@ -198,9 +264,9 @@ public final class JsonRecords {
             throw projection.misfit(lane, position, "expected JSON; " + detail);
         }
         if (wantsWholeRecords) {
-            record.own[0] = stamp == null ? null : new String(bytes, offset, length, StandardCharsets.UTF_8);
+            record.own[0] = record.stamp == null ? null : new String(bytes, offset, length, UTF_8);
         }
-        record.end(stamp);
+        record.end(outside);
         batch.countRead(length);
     }
 
@@ -211,7 +277,7 @@ public final class JsonRecords {
 
     /** Likewise, with a stamp. */
     public byte[] encode(List<?> values, @Nullable Stamp stamp) {
-        if (stamp != null && columnByKey.containsKey(Stamp.KEY) && values.get(columnByKey.get(Stamp.KEY)) != null) {
+        if (stamp != null && ofStamp.named() >= 0 && values.get(ofStamp.named()) != null) {
             throw new StoreException("expected no value for the field '%s', which an ingest sets itself; found one"
                     .formatted(Stamp.KEY));
         }
@@ -239,6 +305,9 @@ public final class JsonRecords {
     /** Jackson turns some invalid UTF-8 into characters, and takes a record that begins with a zero for UTF-16. */
     private static boolean isUtf8(byte[] bytes, int offset, int length) {
         int end = offset + length;
+        if (length >= 2 && BytesColumn.isAscii(bytes, offset, length)) {
+            return bytes[offset] != 0 && bytes[offset + 1] != 0;
+        }
         try {
             for (int from = offset; from < end; ) {
                 int to = from + Math.min(end - from, CHECKED_AT_ONCE);
@@ -258,27 +327,15 @@ public final class JsonRecords {
         }
     }
 
-    private static Shortcut shortcutFor(ScalarType type) {
-        return switch (type.kind()) {
-            case INT -> (json, column, row) -> trySetWhole(json, JsonParser.NumberType.INT, column, row);
-            case LONG -> (json, column, row) -> trySetWhole(json, JsonParser.NumberType.LONG, column, row);
-            case STRING ->
-                (json, column, row) -> json.hasToken(JsonToken.VALUE_STRING)
-                        && json.getTextLength() <= MAX_COPIED_CHARACTERS
-                        && ((BytesColumn) column)
-                                .trySetAscii(row, json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
-            case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID, BINARY -> Shortcut.NONE;
-        };
-    }
-
-    private static boolean trySetWhole(JsonParser json, JsonParser.NumberType widest, BatchColumn column, int row)
-            throws IOException {
-        boolean fits = json.hasToken(JsonToken.VALUE_NUMBER_INT)
-                && (json.getNumberType() == JsonParser.NumberType.INT || json.getNumberType() == widest);
-        if (fits) {
-            ((NumberColumn) column).setBits(row, json.getLongValue());
+    /** The token as an {@link Encoded} takes it. A fraction keeps all its digits. */
+    private static Object inFormat(JsonParser json, JsonToken token, Format format) throws IOException {
+        if (format == Format.JSON_TEXT && token == JsonToken.VALUE_STRING) {
+            return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(json.getText())) + '"';
         }
-        return fits;
+        if (format == Format.JSON_TEXT || token == JsonToken.VALUE_STRING) {
+            return json.getText();
+        }
+        return token.isBoolean() ? json.getBooleanValue() : json.getNumberValueExact();
     }
 
     /** The token as {@link Projection#fit} takes it. */

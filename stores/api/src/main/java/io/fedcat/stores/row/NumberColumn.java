@@ -25,6 +25,8 @@ import java.util.UUID;
 public final class NumberColumn extends BatchColumn {
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final int NANOS_PER_MICRO = 1000;
+    private static final long FIRST_MICROS = microsOf(Values.FIRST_INSTANT);
+    private static final long LAST_MICROS = microsOf(Values.LAST_INSTANT);
 
     private final long[] bits;
 
@@ -66,6 +68,12 @@ public final class NumberColumn extends BatchColumn {
     public void setBits(int row, long value) {
         bits[row] = value;
         nulls[row] = false;
+    }
+
+    /** Sets a timestamp, if it lies in the years that a column can have. */
+    public boolean trySetMicros(int row, long micros) {
+        setBits(row, micros);
+        return micros >= FIRST_MICROS && micros <= LAST_MICROS;
     }
 
     @Override

@@ -4,6 +4,8 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LogField;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -27,7 +29,7 @@ public final class Projection {
     private static final int NO_SUCH_ORIGIN = 100;
 
     /** Stands for a value that a decoder has set in its batch already, because it fits as it is. */
-    static final Object IN_BATCH = new Object();
+    public static final Object IN_BATCH = new Object();
 
     private final String stampPrefix;
     private final long schemaId;
@@ -37,6 +39,7 @@ public final class Projection {
     private final boolean mayHaveDeadRows;
     private final List<Column> columns;
     private final List<Field> fields;
+    private final List<LogField> logFields;
     private final FirstPositions firstPositions;
     private final List<ScalarType> types;
 
@@ -52,7 +55,33 @@ public final class Projection {
         this.mayHaveDeadRows = attached == null && !table.edits().dead().isEmpty();
         this.columns = List.copyOf(columns);
         this.fields = List.copyOf(fields);
+        this.logFields = kind == SourceKind.LOG
+                ? this.fields.stream()
+                        .map(field -> LogField.parse(field.name()))
+                        .toList()
+                : List.of();
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
+        this.types = columns.stream().map(Column::type).toList();
+    }
+
+    /** For {@link #inKey}. */
+    private Projection(Projection whole, List<Integer> some) {
+        this.stampPrefix = whole.stampPrefix;
+        this.schemaId = whole.schemaId;
+        this.source = whole.source;
+        this.kind = whole.kind;
+        this.attached = null;
+        this.mayHaveDeadRows = whole.mayHaveDeadRows;
+        this.columns = some.stream()
+                .map(whole.columns::get)
+                .map(column -> new Column(column.id(), column.name(), column.type(), false))
+                .toList();
+        this.fields = some.stream().map(whole.fields::get).toList();
+        this.logFields = some.stream()
+                .map(whole.logFields::get)
+                .map(field -> new LogField(LogField.Part.VALUE, field.path(), field.format()))
+                .toList();
+        this.firstPositions = new FirstPositions(MarkChain.NONE, fields);
         this.types = columns.stream().map(Column::type).toList();
     }
 
@@ -137,6 +166,22 @@ public final class Projection {
         return fields;
     }
 
+    /** What the names of a log's fields say. */
+    public List<LogField> logFields() {
+        return logFields;
+    }
+
+    /** Some columns, by their places here, that lie in a record's key. They are read from a key as others are from a value. */
+    public Projection inKey(List<Integer> places) {
+        return new Projection(this, places);
+    }
+
+    /** Whether a log's value that is of the column's type is the column's value, so that a decoder may set it {@linkplain #IN_BATCH at once}. */
+    public boolean takesAsItIs(int column) {
+        return logFields.get(column).format() == LogField.Format.PLAIN
+                && fields.get(column).floatBelow().size() == 0;
+    }
+
     public int size() {
         return columns.size();
     }
@@ -164,24 +209,28 @@ public final class Projection {
         long[] first = firstPositions.in(lane);
         long length = 0;
         for (int i = 0; i < values.length; i++) {
-            Column column = columns.get(i);
             // A log's records may have used this key before the column was added, for something else.
             boolean mapped = kind != SourceKind.LOG || position >= first[i];
             Object stored = mapped ? values[i] : null;
             if (stored == IN_BATCH) {
                 continue;
             }
+            Column column = columns.get(i);
             if (stored == null && column.key()) {
                 throw misfit(lane, position, "expected a value for the key '%s'; found none".formatted(column.name()));
             }
             try {
-                if (stored != null && fields.get(i).wasFloatAt(lane, position)) {
-                    values[i] = widenedFloat(stored, column.type());
+                Object plain = stored instanceof Encoded encoded ? encoded.decode(column.type()) : stored;
+                if (plain != null && fields.get(i).wasFloatAt(lane, position)) {
+                    values[i] = widenedFloat(plain, column.type());
                 } else {
-                    values[i] = stored == null ? null : Values.fitStored(stored, column.type());
+                    values[i] = plain == null ? null : Values.fitStored(plain, column.type());
                 }
             } catch (IllegalArgumentException e) {
-                throw misfit(lane, position, "in column '%s', %s".formatted(column.name(), e.getMessage()));
+                throw misfit(
+                        lane,
+                        position,
+                        "in column '%s', %s%s".formatted(column.name(), e.getMessage(), advice(stored, i)));
             }
             length += RowLength.ofValue(values[i]);
         }
@@ -211,6 +260,19 @@ public final class Projection {
                 values[i] = null;
             }
         }
+    }
+
+    private String advice(@Nullable Object stored, int column) {
+        ColumnType.Kind wanted = types.get(column).kind();
+        String format = stored instanceof Number && LogField.isTemporal(wanted)
+                ? (wanted == ColumnType.Kind.DATE ? "epoch_days" : "epoch_millis")
+                : stored instanceof String text && wanted == ColumnType.Kind.DECIMAL && text.endsWith("=")
+                        ? "debezium_decimal"
+                        : null;
+        return format == null || kind != SourceKind.LOG
+                ? ""
+                : ". A mapping can name the format, as in %s(%s); see docs/tables.md"
+                        .formatted(format, fields.get(column).name());
     }
 
     /** A number that is too large for a float was never readable as a float, so it keeps all its digits. */

@@ -19,8 +19,10 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -44,12 +46,14 @@ import java.util.regex.Pattern;
  */
 public final class Values {
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern SQL_OFFSET =
+            Pattern.compile("(.{1,40}:\\d\\d(?:\\.\\d+)?) ?(?:([+-]\\d\\d)(?::?(\\d\\d))?|UTC|GMT)");
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "+Infinity", "-Infinity");
     private static final Double NEGATIVE_ZERO = -0.0;
     private static final int NANOS_PER_MICRO = 1000;
     private static final int LAST_YEAR = 9999;
-    private static final Instant FIRST_INSTANT = Instant.parse("0001-01-01T00:00:00Z");
-    private static final Instant LAST_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
+    static final Instant FIRST_INSTANT = Instant.parse("0001-01-01T00:00:00Z");
+    static final Instant LAST_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
     /** The JDK's work on a decimal grows with the square of its digits. This is also the limit of a number in JSON. */
     private static final int MAX_DIGITS = 1000;
@@ -131,7 +135,7 @@ public final class Values {
             case DATE -> parseDate(text);
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();
-            case TIMESTAMPTZ -> parseTimestamp(text, true).toOffsetDatetime();
+            case TIMESTAMPTZ -> parseTimestamp(withUsualOffset(text), true).toOffsetDatetime();
             case STRING -> text;
             case UUID -> UUID.fromString(require(text, UUID_TEXT.matcher(text).matches()));
             case BINARY -> parseBase64(text);
@@ -162,6 +166,18 @@ public final class Values {
                 bytes,
                 text.replace("=", "")
                         .endsWith(Base64.getEncoder().withoutPadding().encodeToString(lastGroup)));
+    }
+
+    /** Databases also write an offset as +01 or +0100, after a space, or as UTC. */
+    private static String withUsualOffset(String text) {
+        Matcher parts = SQL_OFFSET.matcher(text);
+        if (text.endsWith("Z") || !parts.matches()) {
+            return text;
+        }
+        return parts.group(1)
+                + (parts.group(2) == null
+                        ? "Z"
+                        : parts.group(2) + ":" + Objects.requireNonNullElse(parts.group(3), "00"));
     }
 
     /** The JDK's own parser took as long as all the rest of a record. */

@@ -19,7 +19,9 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -105,7 +107,7 @@ class JsonRecordsTest {
             timestamp    | "2027"
             timestamptz  | 1799080200
             string       | 7
-            string       | {"nested":1}
+            long         | {"nested":1}
             string       | "half \\ud83d of a pair"
             uuid         | "1-1-1-1-1"
             binary       | "not base64"
@@ -217,13 +219,90 @@ class JsonRecordsTest {
                         Row.of(new Origin("log", 2, 4), 4, Long.MIN_VALUE, null, null));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            epoch_seconds(v)     | timestamptz   | 1799300001                  | 2027-01-07T05:33:21Z
+            epoch_seconds(v)     | timestamptz   | 1799300001.1234569          | 2027-01-07T05:33:21.123456Z
+            epoch_millis(v)      | timestamptz   | "1799300001000"             | 2027-01-07T05:33:21Z
+            epoch_millis(v)      | timestamptz   | 1.799300001E12              | 2027-01-07T05:33:21Z
+            epoch_millis(v)      | timestamptz   | "2027-01-07T05:33:21Z"      | 2027-01-07T05:33:21Z
+            epoch_millis(v.a.b)  | timestamp     | {"a": {"b": -1}}            | 1969-12-31T23:59:59.999
+            epoch_micros(v)      | time          | 59400000001                 | 16:30:00.000001
+            epoch_nanos(v)       | timestamptz   | -1                          | 1969-12-31T23:59:59.999999Z
+            epoch_days(v)        | date          | 20825                       | 2027-01-07
+            epoch_millis(v)      | date          | 86400000                    | 1970-01-02
+            epoch_millis(v)      | date          | null                        | null
+            in_utc(v)            | timestamptz   | "2027-01-07 05:33:21"       | 2027-01-07T05:33:21Z
+            in_utc(v)            | timestamptz   | "2027-01-07 05:33:21+01"    | 2027-01-07T04:33:21Z
+            v                    | timestamptz   | "2027-01-07 05:33:21.5-03"  | 2027-01-07T08:33:21.500Z
+            v                    | timestamptz   | "2027-01-07 05:33:21 +0530" | 2027-01-07T00:03:21Z
+            v                    | timestamptz   | "2027-01-07 05:33:21 UTC"   | 2027-01-07T05:33:21Z
+            debezium_decimal(v)  | decimal(10,2) | "BNI="                      | 12.34
+            debezium_decimal(v)  | decimal(10,2) | "+y4="                      | -12.34
+            debezium_decimal(v)  | decimal(10,2) | {"scale":1,"value":"BNI="}  | 123.40
+            debezium_decimal(v)  | decimal(10,2) | 12.3                        | 12.30
+            v                    | string        | { "é": [1.50, "}"] }        | { "é": [1.50, "}"] }
+            v.a                  | string        | {"a": [{}, null]}           | [{}, null]
+            json_text(v)         | string        | "a\\"b"                      | "a\\"b"
+            json_text(v)         | string        | 1.50                        | 1.50
+            json_text()          | string        | 7                           | {"é":0, "v": 7}
+            record_key()         | string        | 7                           | null
+            """)
+    void readsAValueAsItsFieldSays(String field, String type, String json, String expected) {
+        assertThat(String.valueOf(decode(mapped(field, type), "{\"é\":0, \"v\": %s}".formatted(json))
+                        .get(0)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            v                   | timestamptz   | 1799300001000    | epoch_millis(v)
+            v                   | decimal(10,2) | "BNI="           | debezium_decimal(v)
+            epoch_seconds(v)    | timestamptz   | 1799300001000    | expected timestamptz
+            epoch_seconds(v)    | timestamptz   | 1e999999999      | expected timestamptz
+            epoch_millis(v)     | date          | 1799300001000    | as epoch_millis
+            epoch_millis(v)     | time          | 86400000         | as epoch_millis
+            debezium_decimal(v) | decimal(3,2)  | "BNI="           | expected decimal(3,2)
+            debezium_decimal(v) | decimal(10,2) | "12.34"          | 12.34
+            """)
+    void refusesAValueThatItsFieldDoesNotExplain(String field, String type, String json, String hint) {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> decode(mapped(field, type), "{\"v\": %s}".formatted(json)))
+                .withMessageContaining(hint);
+    }
+
+    @Test
+    void severalColumnsReadOnePlaceAndAnIngestsRecordReadsBack() {
+        List<String> names = List.of("p.t", "epoch_millis(p.t)", "p", "record_header(trace)");
+        List<String> types = List.of("long", "timestamptz", "string", "string");
+        Projection columns = ofLog(
+                MarkChain.NONE,
+                IntStream.range(0, 4)
+                        .mapToObj(i -> new Field(i + 1, names.get(i), 1, true))
+                        .toList(),
+                IntStream.range(0, 4)
+                        .mapToObj(i -> column(i + 1, "c" + i, types.get(i), false))
+                        .toArray(Column[]::new));
+        List<Object> ingested = List.of(1L, Instant.ofEpochMilli(2), "no JSON", "abc");
+
+        assertThat(decode(columns, "\uFEFF{\"p\": {\"t\": 5}}").values())
+                .isEqualTo(Arrays.asList(5L, Instant.ofEpochMilli(5), "{\"t\": 5}", null));
+        assertThat(decode(columns, columns.json().encode(ingested)).values()).isEqualTo(ingested);
+    }
+
+    private static Projection mapped(String field, String type) {
+        return ofLog(MarkChain.NONE, List.of(new Field(1, field, 1, true)), column(1, "value", type, false));
+    }
+
     private static Row decode(Projection columns, String record) {
         return decode(columns, record.getBytes(UTF_8));
     }
 
     private static Row decode(Projection columns, byte[] record) {
         Batch.Builder batch = Batch.Builder.of(columns.types(), 1, 0);
-        columns.json().decode(2, 9, record, 0, record.length, batch);
+        byte[] amongOthers = new byte[record.length + 5];
+        System.arraycopy(record, 0, amongOthers, 3, record.length);
+        columns.json().decode(2, 9, amongOthers, 3, record.length, batch);
         return batch.build().row(0);
     }
 

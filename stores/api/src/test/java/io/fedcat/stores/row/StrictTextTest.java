@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -45,7 +46,10 @@ class StrictTextTest {
             case LONG, DECIMAL -> assertThat(new BigDecimal(value.toString())).isEqualByComparingTo(text);
             case TIMESTAMP -> assertThat(value).isEqualTo(LocalDateTime.parse(asIso(text)));
             case TIMESTAMPTZ ->
-                assertThat(value).isEqualTo(OffsetDateTime.parse(asIso(text)).toInstant());
+                assertThat(value)
+                        .isEqualTo(OffsetDateTime.parse(asIso(text.replaceFirst(" ?([+-]\\d\\d):?(\\d\\d)?$", "$1:$2")
+                                        .replaceFirst(":$", ":00")))
+                                .toInstant());
             case UUID -> assertThat(value).hasToString(text.toLowerCase(Locale.ROOT));
             case BINARY -> assertThat(Values.text(value).replace("=", "")).isEqualTo(text.replace("=", ""));
             case BOOLEAN, INT, DATE, TIME, STRING -> assertThat(value).hasToString(text);

@@ -1,5 +1,6 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.model.table.LogField;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class AvroRecords {
     /** Reads one value, and sets those of the columns that lie in it, as {@link Projection#fit} takes them. */
     private interface Step {
-        void read(Decoder in, @Nullable Object[] values) throws IOException;
+        void read(Decoder in, @Nullable Object[] values, Batch.Builder batch) throws IOException;
     }
 
     /** @param path what is left of the column's field, or null if the column is the value at hand */
@@ -38,12 +40,20 @@ final class AvroRecords {
     }
 
     /** Adds the record in these bytes to a batch. */
-    void decode(int lane, long position, Schema schema, byte[] value, int start, int length, Batch.Builder batch) {
+    void decode(
+            int lane,
+            long position,
+            Schema schema,
+            byte[] value,
+            int start,
+            int length,
+            @Nullable Object @Nullable [] outside,
+            Batch.Builder batch) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, length, bytes);
         bytes = in;
-        @Nullable Object[] values = new Object[columns.size()];
+        @Nullable Object[] values = outside == null ? new Object[columns.size()] : outside;
         try {
-            steps.computeIfAbsent(schema, this::ofRoot).read(in, values);
+            steps.computeIfAbsent(schema, this::ofRoot).read(in, values, batch);
             if (!in.isEnd()) {
                 throw new IOException("more follows the record");
             }
@@ -60,23 +70,28 @@ final class AvroRecords {
         if (schema.isUnion()) {
             return oneOf(schema.getTypes().stream().map(this::ofRoot).toList());
         }
-        if (schema.getType() != Schema.Type.RECORD && schema.getType() != Schema.Type.NULL) {
-            return (in, values) -> {
+        List<Wanted> wanted = IntStream.range(0, columns.size())
+                .filter(i -> columns.logFields().get(i).part() == LogField.Part.VALUE)
+                .mapToObj(i -> new Wanted(
+                        i,
+                        columns.logFields().get(i).path().isEmpty()
+                                ? null
+                                : columns.logFields().get(i).path()))
+                .toList();
+        boolean isWantedWhole = !wanted.isEmpty() && wanted.stream().allMatch(one -> one.path() == null);
+        if (schema.getType() != Schema.Type.RECORD && schema.getType() != Schema.Type.NULL && !isWantedWhole) {
+            return (in, values, batch) -> {
                 throw new IOException(
                         "found a value of the type " + schema.getType().getName());
             };
         }
-        return stepFor(
-                schema,
-                IntStream.range(0, columns.size())
-                        .mapToObj(i -> new Wanted(i, columns.fields().get(i).name()))
-                        .toList());
+        return stepFor(schema, wanted);
     }
 
     /** It ends for a recursive schema too, since each record takes a name off every path. */
-    private static Step stepFor(Schema schema, List<Wanted> wanted) {
+    private Step stepFor(Schema schema, List<Wanted> wanted) {
         if (wanted.isEmpty()) {
-            return (in, values) -> AvroValues.skip(schema, in);
+            return (in, values, batch) -> AvroValues.skip(schema, in);
         }
         if (schema.isUnion()) {
             return oneOf(schema.getTypes().stream()
@@ -87,24 +102,53 @@ final class AvroRecords {
             Step[] fields = schema.getFields().stream()
                     .map(field -> stepFor(field.schema(), within(field.name(), wanted)))
                     .toArray(Step[]::new);
-            return (in, values) -> {
+            return (in, values, batch) -> {
                 for (Step field : fields) {
-                    field.read(in, values);
+                    field.read(in, values, batch);
                 }
             };
         }
+        int first = wanted.get(0).column();
+        AvroColumns.Shortcut shortcut = wanted.size() == 1 && wanted.get(0).path() == null
+                ? AvroColumns.shortcut(schema, columns, first)
+                : null;
+        if (shortcut != null) {
+            return (in, values, batch) -> values[first] = shortcut.read(in, batch.column(first), batch.row());
+        }
         AvroValues.Reader reader = AvroValues.readerOf(schema);
         Wanted[] all = wanted.toArray(Wanted[]::new);
-        return (in, values) -> {
+        List<UnaryOperator<@Nullable Object>> adapters = wanted.stream()
+                .map(one -> AvroColumns.adapter(schemaAt(schema, one.path()), columns, one.column()))
+                .toList();
+        return (in, values, batch) -> {
             Object value = reader.read(in);
-            for (Wanted one : all) {
-                values[one.column()] = AvroValues.plain(one.path() == null ? value : find(value, one.path()));
+            for (int i = 0; i < all.length; i++) {
+                String path = all[i].path();
+                values[all[i].column()] = adapters.get(i).apply(path == null ? value : find(value, path));
             }
         };
     }
 
+    /** The schema at the end of a path, as far as records, maps and unions with null decide it. */
+    private static Schema schemaAt(Schema schema, @Nullable String path) {
+        if (schema.isUnion()) {
+            List<Schema> branches = schema.getTypes().stream()
+                    .filter(branch -> !branch.isNullable())
+                    .toList();
+            return branches.size() == 1 ? schemaAt(branches.get(0), path) : schema;
+        }
+        if (path == null) {
+            return schema;
+        }
+        String[] parts = path.split("\\.", 2);
+        Schema.Field field = schema.getType() == Schema.Type.RECORD ? schema.getField(parts[0]) : null;
+        Schema inner =
+                schema.getType() == Schema.Type.MAP ? schema.getValueType() : field == null ? null : field.schema();
+        return inner == null ? Schema.create(Schema.Type.NULL) : schemaAt(inner, parts.length == 1 ? null : parts[1]);
+    }
+
     private static Step oneOf(List<Step> branches) {
-        return (in, values) -> branches.get(in.readIndex()).read(in, values);
+        return (in, values, batch) -> branches.get(in.readIndex()).read(in, values, batch);
     }
 
     private static List<Wanted> within(String field, List<Wanted> wanted) {

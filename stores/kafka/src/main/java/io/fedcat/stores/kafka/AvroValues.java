@@ -106,9 +106,17 @@ final class AvroValues {
     }
 
     /** Refuses a string that is not UTF-8, where Avro's own reader would put U+FFFD. */
-    private static String readText(Decoder in) throws IOException {
-        var text = in.readString(null);
+    static String strictText(org.apache.avro.util.Utf8 text) {
         return Utf8.decode(text.getBytes(), 0, text.getByteLength());
+    }
+
+    /** Without the wrappers that Avro's own encoding in JSON gives unions. */
+    static String json(Object value) {
+        return WITH_LOGICAL_TYPES.toString(value);
+    }
+
+    private static String readText(Decoder in) throws IOException {
+        return strictText(in.readString(null));
     }
 
     private static GenericData withLogicalTypes() {

@@ -29,10 +29,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -226,7 +229,9 @@ final class KafkaLog implements LogStore {
         RangeRecords records = new RangeRecords(
                 range, rangeFetch, rest -> new CheckedCursor(topic, checks, rest, options.ignoresGaps()));
         return BatchReader.of(
-                columns.types(), range.length(), new RecordReader(records::next, records::close, columns, schemas));
+                columns.types(),
+                range.length(),
+                new RecordReader(records::next, new RecordDecoder(columns, schemas), done -> records.close()));
     }
 
     @Override
@@ -256,15 +261,18 @@ final class KafkaLog implements LogStore {
             Map<LaneRange, FetchedLane> fetched, Projection columns, Function<LaneRange, BatchReader> otherwise) {
         Map<Integer, LaneRange> byLane =
                 fetched.keySet().stream().collect(Collectors.toMap(LaneRange::lane, range -> range));
+        // A decoder learns its schemas, which would be dear for each of hundreds of short ranges.
+        Queue<RecordDecoder> idle = new ConcurrentLinkedQueue<>();
         return range -> {
             LaneRange whole = byLane.get(range.lane());
             FetchedLane lane = whole == null || whole.revision() != range.revision() ? null : fetched.get(whole);
-            return lane == null || !lane.covers(range)
-                    ? otherwise.apply(range)
-                    : BatchReader.of(
-                            columns.types(),
-                            range.length(),
-                            new RecordReader(lane.records(range)::next, () -> {}, columns, schemas));
+            if (lane == null || !lane.covers(range)) {
+                return otherwise.apply(range);
+            }
+            RecordDecoder decoder =
+                    Objects.requireNonNullElseGet(idle.poll(), () -> new RecordDecoder(columns, schemas));
+            return BatchReader.of(
+                    columns.types(), range.length(), new RecordReader(lane.records(range)::next, decoder, idle::add));
         };
     }
 

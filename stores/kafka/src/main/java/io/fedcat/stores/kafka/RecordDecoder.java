@@ -34,37 +34,56 @@ final class RecordDecoder {
     private final WriterSchemas schemas;
     private final JsonRecords json;
     private final AvroRecords avro;
+    private final @Nullable Envelopes envelopes;
+    private final String part;
+    private final String schemaHeader;
 
-    /** Kept for one range only, since a producer may add a schema with a known fingerprint before it writes the next. */
+    /** Kept for one fetch only, since a producer may add a schema with a known fingerprint before it writes the next. */
     private Map<Long, Schema> byFingerprint = Map.of();
 
     private @Nullable Named last;
 
     RecordDecoder(Projection columns, WriterSchemas schemas) {
+        this(columns, schemas, "value");
+    }
+
+    /** @param part "key" or "value", as headers name it */
+    RecordDecoder(Projection columns, WriterSchemas schemas, String part) {
         this.columns = columns;
         this.schemas = schemas;
         this.json = columns.json();
         this.avro = new AvroRecords(columns);
+        this.envelopes = Envelopes.of(columns, schemas);
+        this.part = part;
+        this.schemaHeader = SCHEMA_HEADER.replace("value", part);
     }
 
     /** A tombstone adds no row. */
     void decode(KafkaRecord record, Batch.Builder batch) {
+        byte[] value = record.valueArray();
+        if (value != null) {
+            decode(record, value, record.valueStart(), record.valueLength(), batch);
+        }
+    }
+
+    /** Decodes these bytes of a record. */
+    void decode(KafkaRecord record, byte[] bytes, int start, int length, Batch.Builder batch) {
         int lane = record.lane();
         long position = record.offset();
-        byte[] value = record.valueArray();
-        if (value == null) {
-            return;
-        }
         SchemaName inHeader = record.hasHeaders() ? nameInHeader(record) : null;
-        SchemaName name = inHeader == null ? nameInValue(record, value) : inHeader;
+        SchemaName name = inHeader == null ? nameAtStart(record, bytes, start, length) : inHeader;
         int skipped = inHeader == null && name != null ? name.length() : 0;
-        int start = record.valueStart() + skipped;
-        int length = record.valueLength() - skipped;
+        @Nullable Object[] outside = envelopes == null ? null : envelopes.valuesOf(record);
         if (name != null && schemaOf(name, lane, position) instanceof WriterSchema.Avro written) {
-            avro.decode(lane, position, written.schema(), value, start, length, batch);
+            avro.decode(lane, position, written.schema(), bytes, start + skipped, length - skipped, outside, batch);
         } else {
-            json.decode(lane, position, value, start, length, batch);
+            json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
         }
+    }
+
+    boolean namesASchema(KafkaRecord record, byte[] bytes) {
+        return (record.hasHeaders() && nameInHeader(record) != null)
+                || SchemaName.atStartOf(bytes, 0, bytes.length) != null;
     }
 
     private WriterSchema schemaOf(SchemaName name, int lane, long position) {
@@ -82,7 +101,7 @@ final class RecordDecoder {
     }
 
     private @Nullable SchemaName nameInHeader(KafkaRecord record) {
-        byte[] header = record.header(SCHEMA_HEADER);
+        byte[] header = record.header(schemaHeader);
         if (header == null) {
             return null;
         }
@@ -92,15 +111,15 @@ final class RecordDecoder {
         throw columns.misfit(
                 record.lane(),
                 record.offset(),
-                "expected a schema's id or GUID in the header %s; found other bytes".formatted(SCHEMA_HEADER));
+                "expected a schema's id or GUID in the header %s; found other bytes".formatted(schemaHeader));
     }
 
     /** Bare Avro that begins with nulls or zeros looks like a name, so a header that says it is bare must be heeded. */
-    private @Nullable SchemaName nameInValue(KafkaRecord record, byte[] value) {
-        SchemaName name = SchemaName.atStartOf(value, record.valueStart(), record.valueLength());
+    private @Nullable SchemaName nameAtStart(KafkaRecord record, byte[] bytes, int start, int length) {
+        SchemaName name = SchemaName.atStartOf(bytes, start, length);
         if (name != null && record.hasHeaders()) {
             FOREIGN_SCHEMA_HEADERS.forEach((header, beginning) -> {
-                byte[] found = record.header(header);
+                byte[] found = record.header(header.replace("value", part));
                 if (found != null && new String(found, ISO_8859_1).startsWith(beginning)) {
                     throw columns.misfit(
                             record.lane(),

@@ -2,27 +2,31 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of some records. */
 final class RecordReader implements BatchReader.Filler {
     private final Supplier<@Nullable KafkaRecord> records;
-    private final Runnable onClose;
-    private final RecordDecoder decoder;
+    private final Consumer<RecordDecoder> onClose;
+    private @Nullable RecordDecoder decoder;
 
     /** Kept until it has been decoded, so that one that does not fit cannot be skipped by asking again. */
     private @Nullable KafkaRecord record;
 
-    RecordReader(Supplier<@Nullable KafkaRecord> records, Runnable onClose, Projection columns, WriterSchemas schemas) {
+    /** @param onClose gets the decoder back, once */
+    RecordReader(Supplier<@Nullable KafkaRecord> records, RecordDecoder decoder, Consumer<RecordDecoder> onClose) {
         this.records = records;
+        this.decoder = decoder;
         this.onClose = onClose;
-        this.decoder = new RecordDecoder(columns, schemas);
     }
 
     @Override
     public boolean addNext(Batch.Builder batch) {
+        if (decoder == null) {
+            throw new IllegalStateException("expected an open reader; found a closed one");
+        }
         if (record == null) {
             record = records.get();
         }
@@ -36,6 +40,9 @@ final class RecordReader implements BatchReader.Filler {
 
     @Override
     public void close() {
-        onClose.run();
+        if (decoder != null) {
+            onClose.accept(decoder);
+            decoder = null;
+        }
     }
 }

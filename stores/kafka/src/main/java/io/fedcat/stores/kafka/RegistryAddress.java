@@ -3,6 +3,8 @@ package io.fedcat.stores.kafka;
 import io.fedcat.stores.error.StoreException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param login as {@code user:password}
  */
 record RegistryAddress(String url, @Nullable String login) {
+    /** Confluent's clients take several URLs, with commas between them. */
+    static List<RegistryAddress> parseAll(String setting, String text) {
+        return Arrays.stream(text.strip().split("\\s*,\\s*(?=(?i)https?://)", -1))
+                .map(one -> parse(setting, one))
+                .toList();
+    }
+
     static RegistryAddress parse(String setting, String text) {
         try {
             URI uri = new URI(text);
@@ -30,7 +39,7 @@ record RegistryAddress(String url, @Nullable String login) {
             // It is reported below, without its message.
         }
         throw new StoreException(
-                "expected the setting %s to be one HTTP or HTTPS URL, with no query and with any login percent-encoded"
+                "expected the setting %s to be HTTP or HTTPS URLs, each with no query and with any login percent-encoded"
                         .formatted(setting));
     }
 

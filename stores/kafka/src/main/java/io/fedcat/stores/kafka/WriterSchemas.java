@@ -12,17 +12,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
-import org.apache.avro.SchemaNormalization;
 import org.jspecify.annotations.Nullable;
 
 /** Finds writers' schemas where the settings say. A schema is absent only if that place was asked, and has none. */
@@ -31,15 +34,28 @@ final class WriterSchemas {
     private static final String REGISTRY_LOGIN = "basic.auth.user.info";
     private static final String DIRECTORY = "avro.schema.directory";
     private static final int TIMEOUT_MS = 30_000;
+    private static final int MAX_REFERENCES = 1000;
 
     private final Map<String, String> settings;
     private final Map<SchemaName.Registered, WriterSchema> byName = new ConcurrentHashMap<>();
-    private final Map<String, Schema> byText = new ConcurrentHashMap<>();
+    private volatile Directory known = new Directory(Map.of(), Map.of());
+
+    /** The texts of the files, and what they were parsed as. */
+    private record Directory(Map<Path, String> texts, Map<Long, Schema> byFingerprint) {}
 
     /** A registry's reply, which gives no type for Avro. */
     record Reply(
             String schema,
-            @Omittable @JsonProperty("schemaType") @Nullable String type) {}
+            @Omittable @JsonProperty("schemaType") @Nullable String type,
+            @Omittable List<Reference> references) {}
+
+    /** Another subject's schema, which defines a type that this one names. */
+    record Reference(String subject, int version) {
+        String path() {
+            return "/subjects/%s/versions/%s"
+                    .formatted(URLEncoder.encode(subject, UTF_8).replace("+", "%20"), version);
+        }
+    }
 
     WriterSchemas(Map<String, String> settings) {
         this.settings = settings;
@@ -48,14 +64,16 @@ final class WriterSchemas {
     Optional<WriterSchema> registered(SchemaName.Registered name) {
         WriterSchema known = byName.get(name);
         return known == null
-                ? fetch(name).map(reply -> byName.computeIfAbsent(name, absent -> parse(reply, name)))
+                ? fetch(name.path())
+                        .map(reply -> parse(reply, name))
+                        .map(parsed -> byName.computeIfAbsent(name, absent -> parsed))
                 : Optional.of(known);
     }
 
-    private static WriterSchema parse(Reply reply, SchemaName.Registered name) {
+    private WriterSchema parse(Reply reply, SchemaName.Registered name) {
         try {
             return switch (Objects.requireNonNullElse(reply.type(), "AVRO")) {
-                case "AVRO" -> new WriterSchema.Avro(new Schema.Parser().parse(reply.schema()));
+                case "AVRO" -> new WriterSchema.Avro(parseAvro(reply, new Schema.Parser(), new HashSet<>()));
                 case "JSON" -> new WriterSchema.Json();
                 default ->
                     throw new StoreException("expected a schema of the type AVRO or JSON at %s; found %.100s"
@@ -66,9 +84,39 @@ final class WriterSchemas {
         }
     }
 
-    private Optional<Reply> fetch(SchemaName.Registered name) {
-        RegistryAddress registry = RegistryAddress.parse(REGISTRY, required(REGISTRY));
-        String url = registry.url() + name.path();
+    /** @param seen the references that the parser has been given */
+    private Schema parseAvro(Reply reply, Schema.Parser parser, Set<Reference> seen) {
+        for (Reference reference : reply.references()) {
+            if (seen.size() == MAX_REFERENCES) {
+                throw new StoreException(
+                        "expected a schema with at most %d references; found more".formatted(MAX_REFERENCES));
+            }
+            if (seen.add(reference)) {
+                Reply other = fetch(reference.path())
+                        .orElseThrow(() -> new StoreException(
+                                "expected the registry to have %s; found none".formatted(reference.path())));
+                parseAvro(other, parser, seen);
+            }
+        }
+        return parser.parse(reply.schema());
+    }
+
+    /** From the first of the registry's servers that answers. */
+    private Optional<Reply> fetch(String path) {
+        List<RegistryAddress> servers = RegistryAddress.parseAll(REGISTRY, required(REGISTRY));
+        for (int i = 0; ; i++) {
+            try {
+                return fetch(servers.get(i), path);
+            } catch (StoreException e) {
+                if (i == servers.size() - 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Optional<Reply> fetch(RegistryAddress registry, String path) {
+        String url = registry.url() + path;
         try {
             HttpURLConnection http = (HttpURLConnection) URI.create(url).toURL().openConnection();
             http.setConnectTimeout(TIMEOUT_MS);
@@ -89,24 +137,25 @@ final class WriterSchemas {
         }
     }
 
-    /** The directory's schemas as they are now. A fingerprint leaves out logical types, so two files could give the same bytes different values. */
+    /** The directory's schemas as they are now. */
     Map<Long, Schema> byFingerprint() {
         Path directory = Path.of(required(DIRECTORY));
-        Map<Long, Schema> found = new HashMap<>();
         try {
+            Map<Path, String> texts = new TreeMap<>();
             for (Path file : Disk.list(directory)) {
                 if (file.toString().endsWith(".avsc")) {
-                    Schema schema = byText.computeIfAbsent(Files.readString(file), new Schema.Parser()::parse);
-                    Schema other = found.putIfAbsent(SchemaNormalization.parsingFingerprint64(schema), schema);
-                    if (other != null && !other.equals(schema)) {
-                        throw new StoreException("expected one schema for each fingerprint; found a second in " + file);
-                    }
+                    texts.put(file, Files.readString(file));
                 }
             }
+            Directory last = known;
+            if (!last.texts().equals(texts)) {
+                last = new Directory(texts, SchemaFiles.byFingerprint(texts));
+                known = last;
+            }
+            return last.byFingerprint();
         } catch (IOException | AvroRuntimeException e) {
             throw new StoreException("could not read the Avro schemas in " + directory, e);
         }
-        return found;
     }
 
     private String required(String setting) {

@@ -73,6 +73,24 @@ class AvroValuesTest {
                 .isThrownBy(() -> read(logical(avro, logical), hex, column, "v"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"type":"int","connect.name":"io.debezium.time.Date"}            | 02 | date      | v | 1970-01-02
+            {"type":"int","connect.name":"io.debezium.time.Date"}            | 02 | int       | v | 1
+            {"type":"long","connect.name":"io.debezium.time.MicroTimestamp"} | 01 | timestamp | v | 1969-12-31T23:59:59.999999
+            ["null",{"type":"long","connect.name":"io.debezium.time.NanoTime"}] | 02d00f | time | v | 00:00:00.000001
+            {"type":"long","logicalType":"timestamp-millis","connect.name":"org.apache.kafka.connect.data.Timestamp"} | 02 | timestamp | v | 1970-01-01T00:00:00.001
+            {"type":"record","name":"VariableScaleDecimal","namespace":"io.debezium.data","fields":[{"name":"scale","type":"int"},{"name":"value","type":"bytes"}]} | 020404d2 | decimal(9,2) | v | 123.40
+            {"type":"string","logicalType":"uuid"} | 0261         | string      | v                | a
+            "long"                                 | 02           | timestamptz | epoch_seconds(v) | 1970-01-01T00:00:01Z
+            {"type":"array","items":"string"}      | 0402610222 00 | string     | v                | ["a", "\\""]
+            "long"                                 | 02           | string      | json_text()      | {"v": 1}
+            """)
+    void aUsualEncodingFitsItsUsualColumn(String avro, String hex, String column, String field, String expected)
+            throws IOException {
+        assertThat(read(avro, hex.replace(" ", ""), column, field)).hasToString(expected);
+    }
+
     @Test
     void aFieldWithDotsIsAPathThroughRecordsAndMaps() throws IOException {
         // The union's second branch, then a map of one entry, from "a.b" to 7.

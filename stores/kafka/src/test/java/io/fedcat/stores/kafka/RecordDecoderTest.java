@@ -10,18 +10,30 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Values;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaNormalization;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -119,6 +131,95 @@ class RecordDecoderTest {
                 .withMessageContaining(key);
     }
 
+    @Test
+    void aSchemaMayNameTheTypesOfOtherSubjectsOrFiles(@TempDir Path dir) throws IOException {
+        String inner = "{\"type\": \"enum\", \"name\": \"Kind\", \"symbols\": [\"A\", \"B\"]}";
+        String outer = """
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "note", "type": "Kind"}]}""";
+        register("/subjects/a b/versions/2", Map.of("schema", inner));
+        register(
+                "/schemas/ids/70",
+                Map.of("schema", outer, "references", List.of(Map.of("name", "Kind", "subject", "a b", "version", 2))));
+        Files.writeString(dir.resolve("a.avsc"), outer);
+        Files.writeString(dir.resolve("b.avsc"), inner.replace(", \"B\"", ""));
+        Files.writeString(dir.resolve("c.avsc"), inner);
+        Schema.Parser both = new Schema.Parser();
+        both.parse(inner);
+
+        assertThat(read(join(id(70), new byte[] {14, 2}))).isEqualTo(List.of(7L, "B"));
+        assertThat(new WriterSchemas(Map.of("avro.schema.directory", dir.toString())).byFingerprint())
+                .containsKey(SchemaNormalization.parsingFingerprint64(both.parse(outer)));
+    }
+
+    @Test
+    void theNextServerIsAskedIfOneFails() {
+        registry.createContext("/broken", exchange -> {
+            exchange.sendResponseHeaders(500, -1);
+            exchange.close();
+        });
+        register("/schemas/ids/71", Map.of("schema", "{}", "schemaType", "JSON"));
+
+        assertThat(new WriterSchemas(Map.of("schema.registry.url", url() + "/broken, " + url()))
+                        .registered(new SchemaName.Id(71)))
+                .isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            record_key()                        | string      | 3432                 | 42
+            record_key()                        | long        | 3432                 | 42
+            record_key()                        | binary      | 0000000048           | AAAAAEg=
+            record_key()                        | string      |                      |
+            big_endian(record_key())            | long        | 000000000000002a     | 42
+            big_endian(record_key())            | int         | fffffffe             | -2
+            record_key(k)                       | long        | 7b226b223a377d       | 7
+            epoch_days(record_key(k))           | date        | 7b226b223a377d       | 1970-01-08
+            record_key(k)                       | long        | 00000000480e         | 7
+            record_key()                        | string      | 00000000490261       | a
+            record_header(trace)                | string      |                      | 1000
+            record_header(none)                 | string      |                      |
+            epoch_millis(record_header(trace))  | timestamptz |                      | 1970-01-01T00:00:01Z
+            record_timestamp()                  | timestamptz |                      | 1970-01-01T00:00:02Z
+            record_timestamp()                  | long        |                      | 2000
+            """)
+    void aKeyAHeaderAndTheTimestampAreColumns(
+            String field, String type, @Nullable String key, @Nullable String expected) {
+        register(
+                "/schemas/ids/72",
+                Map.of(
+                        "schema",
+                        "{\"type\": \"record\", \"name\": \"K\", \"fields\": [{\"name\": \"k\", \"type\": \"long\"}]}"));
+        register("/schemas/ids/73", Map.of("schema", "\"string\""));
+        Projection columns =
+                EVENTS.add(9, "outside", type).map("outside", field).only("id", "outside");
+        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+        RecordHeaders headers = new RecordHeaders();
+        headers.add("trace", "0".getBytes(UTF_8)).add("trace", "1000".getBytes(UTF_8));
+
+        Object found = AvroRecordsTest.decode(
+                        decoder,
+                        columns,
+                        new ConsumerRecord<>(
+                                "events",
+                                0,
+                                0,
+                                2000,
+                                TimestampType.CREATE_TIME,
+                                0,
+                                0,
+                                key == null ? null : HexFormat.of().parseHex(key),
+                                "{\"id\": 1}".getBytes(UTF_8),
+                                headers,
+                                Optional.empty()))
+                .get(1);
+
+        assertThat(found == null ? null : Values.text(found)).isEqualTo(expected);
+    }
+
+    private String url() {
+        return "http://localhost:" + registry.getAddress().getPort();
+    }
+
     private List<?> read(byte[] value, byte[]... headers) {
         ConsumerRecord<byte[], byte[]> record = AvroRecordsTest.at(0, 0, value);
         for (byte[] header : headers) {
@@ -128,12 +229,12 @@ class RecordDecoderTest {
     }
 
     private List<?> read(ConsumerRecord<byte[], byte[]> record) {
-        String url = "http://localhost:" + registry.getAddress().getPort();
-        RecordDecoder decoder = new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url)));
+        RecordDecoder decoder =
+                new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url())));
         return AvroRecordsTest.decode(decoder, EVENTS.all(), record).values();
     }
 
-    private void register(String path, Map<String, String> schema) {
+    private void register(String path, Map<String, ?> schema) {
         registry.createContext(path, exchange -> {
             byte[] reply = Json.write(schema);
             exchange.sendResponseHeaders(200, reply.length);
