@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -126,6 +127,40 @@ class TopicChangesLongIT extends OnALog {
         run("collector @ --once").text();
         assertThat(firstOffset()).isEqualTo(100);
         assertThat(slow.ids()).isEqualTo(range(0, 100));
+    }
+
+    /** The example of docs/tables.md. */
+    @Test
+    void aTopicWithKeysHeadersAndTombstonesReadsTheSameAfterItHasMovedAndBeenTrimmed() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        send(Map.of(), producer -> {
+            ProducerRecord<String, String> order = new ProducerRecord<>(name, "42", """
+                    {"status": "loaded", "meta": {"ts": 1799300001000}, "fee": "BNI=", "items": [{"sku": "A1"}]}""");
+            order.headers().add("trace", "7f3a".getBytes(UTF_8));
+            producer.send(order);
+            producer.send(new ProducerRecord<>(name, "42", null));
+        });
+        String definition = Files.readString(Path.of("../docs/tables.md"))
+                .split("```yaml\\n|```\\n\\n```sh", -1)[1]
+                .replace("shop.orders", table)
+                .replace("kafka://broker:9092/orders", '"' + topic + "?trim=true\"")
+                .replace("lanes: 8", "lanes: 1")
+                .replace("s3://lake/orders", dir.resolve(name + "-files").toString());
+        run("table create -f", file(".yaml", definition)).text();
+        run("table trim @ --yes").text();
+        run("publisher @ --once").text();
+        String query = "SELECT order_id, status, epoch_ms(placed_at), fee, items ->> '$[0].sku', trace FROM " + table;
+
+        assertThat(run("sql --csv", query).text().lines().skip(1))
+                .containsExactly("42,loaded,1799300001000,12.34,A1,7f3a");
+        move().text();
+        awaitHorizon();
+        run("collector @ --once").text();
+
+        assertThat(firstOffset()).isEqualTo(2);
+        assertThat(run("sql --csv", query).text().lines().skip(1))
+                .containsExactly("42,loaded,1799300001000,12.34,A1,7f3a");
+        run("verify @").text();
     }
 
     @Test

@@ -90,7 +90,10 @@ final class MappingEditor {
                         "expected for '%s' in '%s' %s; found '%s'", column.name(), source.name(), expected, name);
             });
         }
-        requireUsable(column, name);
+        // Paimon numbers its fields from 0.
+        if (!(name.equals("0") && source.showsAttachedTable() && level.has(FormatLevel.LEVEL_12))) {
+            requireUsable(column, name);
+        }
         byColumn.remove(column.id());
         if (isTaken(name)) {
             throw ErrorCode.BAD_MAPPING.exception(

@@ -65,11 +65,16 @@ public final class StoreSettings {
         return byPrefix.get();
     }
 
-    /** Those of every prefix that ends where a part of the location does. A longer prefix wins. */
+    /** Those of every prefix that ends where a part of the location does. A longer prefix wins. Hadoop's names for S3 fall back on the usual one. */
     public Map<String, String> at(Location location) {
+        Map<String, String> own = at(location.text());
+        return own.isEmpty() ? at(location.text().replaceFirst("^s3[an]:", "s3:")) : own;
+    }
+
+    private Map<String, String> at(String location) {
         Map<String, String> settings = new HashMap<>();
+        String text = location.replaceFirst("\\?.*", "") + "/";
         all().forEach((prefix, own) -> {
-            String text = location.text().replaceFirst("\\?.*", "") + "/";
             if (text.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
                 settings.putAll(own);
             }

@@ -31,6 +31,15 @@ class StoreSettingsTest {
     }
 
     @Test
+    void hadoopsNameForABucketGetsItsSettingsUnlessItHasItsOwn() {
+        StoreSettings buckets = new StoreSettings(
+                Map.of("s3://lake", Map.of("key", "usual"), "s3a://lake/old", Map.of("other", "own")));
+
+        assertThat(buckets.at(new Location("s3a://lake/t"))).isEqualTo(Map.of("key", "usual"));
+        assertThat(buckets.at(new Location("s3a://lake/old/t"))).isEqualTo(Map.of("other", "own"));
+    }
+
+    @Test
     void aHostThatOnlyBeginsAlikeGetsNoCredentials() {
         assertThat(settings.at(new Location("postgresql://db.example.com/ops"))).isEmpty();
         assertThat(settings.at(new Location("postgresql://db,other/ops"))).isEmpty();

@@ -50,6 +50,9 @@ final class CopyCheck {
     /** In place of a position. */
     private static final long NONE = Long.MAX_VALUE;
 
+    /** Rows of other logs, and those that have moved since the cut, lie among the copies. */
+    private static final int NEWEST_ROWS_PER_POSITION = 4;
+
     private final WorkerContext context;
     private final TableClient catalog;
 
@@ -271,7 +274,8 @@ final class CopyCheck {
                 .mapToObj(lane -> movedOf(source, lane, Math.max(noted.get(lane), floor.get(lane))))
                 .filter(range -> range.length() > 0)
                 .toList();
-        Origins missing = recordsIn(table, source, moved);
+        Origins missing =
+                recordsIn(table, source, log.skipsPositions() ? withoutAllCopies(table, source, moved) : moved);
         search(table, source, missing, retention);
         if (!missing.isEmpty()) {
             keepRecords(table, source, missing, noted, retention);
@@ -279,6 +283,32 @@ final class CopyCheck {
         if (!noted.equals(source.lanes().start())) {
             noteChecked(log, source.lanes());
         }
+    }
+
+    /**
+     * The parts of these ranges in which some position has no copy among the table's newest rows. Only there must the log be asked which
+     * positions have records, and for most topics there is no such part.
+     */
+    private List<LaneRange> withoutAllCopies(Table table, Source log, List<LaneRange> ranges) {
+        if (ranges.isEmpty()) {
+            return ranges;
+        }
+        Origins positions = new Origins();
+        ranges.forEach(range -> positions.addRun(log.name(), range));
+        new CopySearch(context.stores(), log, formerNamesOf(log), positions)
+                .runAmongNewest(
+                        table,
+                        NEWEST_ROWS_PER_POSITION
+                                * ranges.stream().mapToLong(LaneRange::length).sum());
+        return ranges.stream()
+                .flatMap(range -> {
+                    List<LaneRange> runs = positions.runsOf(log.name(), range.lane());
+                    return runs.isEmpty()
+                            ? Stream.empty()
+                            : Stream.of(range.onFrom(runs.get(0).from())
+                                    .upTo(runs.get(runs.size() - 1).to()));
+                })
+                .toList();
     }
 
     private Origins recordsIn(Table table, Source source, List<LaneRange> ranges) {

@@ -61,11 +61,16 @@ final class CopySearch {
 
     /** @param newest gives the table as of each call */
     void run(Supplier<Table> newest) {
-        search(newest.get(), from.kind() == SourceKind.LOG);
+        search(newest.get(), from.kind() == SourceKind.LOG, Long.MAX_VALUE);
         if (!wanted.isEmpty()) {
             // Rows may have moved on to the files, and been collected from their row store, since the first cut.
-            search(newest.get(), false);
+            search(newest.get(), false, Long.MAX_VALUE);
         }
+    }
+
+    /** Gives up after about so many rows. */
+    void runAmongNewest(Table table, long mostRows) {
+        search(table, true, mostRows);
     }
 
     /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
@@ -88,14 +93,14 @@ final class CopySearch {
         }
     }
 
-    private void search(Table table, boolean rowStoresToo) {
+    private void search(Table table, boolean rowStoresToo, long mostRows) {
         passOverDead(stores.deadRows().of(table));
         Deque<File> files = newestFiles(table);
         Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
         // Nothing says which kind of store the rows went to, so both get the same effort.
         long fileRows = 0;
         long lanePositions = 0;
-        while (!wanted.isEmpty() && !(files.isEmpty() && lanes.isEmpty())) {
+        while (!wanted.isEmpty() && fileRows + lanePositions < mostRows && !(files.isEmpty() && lanes.isEmpty())) {
             if (lanes.isEmpty()
                     || (!files.isEmpty() && fileRows + files.getFirst().data().rows() <= lanePositions)) {
                 fileRows += read(table, files.removeFirst());

@@ -290,6 +290,9 @@ public final class JsonRecords {
                 if (value != null) {
                     json.writeFieldName(projection.fields().get(i).name());
                     write(json, value);
+                } else if (!projection.logFields().get(i).isPath()) {
+                    // Otherwise it would be read from what its name says, which may be another column's key.
+                    json.writeNullField(projection.fields().get(i).name());
                 }
             }
             if (stamp != null) {

@@ -288,6 +288,9 @@ class JsonRecordsTest {
         assertThat(decode(columns, "\uFEFF{\"p\": {\"t\": 5}}").values())
                 .isEqualTo(Arrays.asList(5L, Instant.ofEpochMilli(5), "{\"t\": 5}", null));
         assertThat(decode(columns, columns.json().encode(ingested)).values()).isEqualTo(ingested);
+        List<Object> withoutTheTime = Arrays.asList(1L, null, null, null);
+        assertThat(decode(columns, columns.json().encode(withoutTheTime)).values())
+                .isEqualTo(withoutTheTime);
     }
 
     private static Projection mapped(String field, String type) {

@@ -82,7 +82,7 @@ record AvroFormat(Path schemas) implements RecordFormat {
     }
 
     /** Converts as Avro's specification says, and not with the library's conversions, which fedcat reads with. */
-    private static Object underlying(Object value) {
+    static Object underlying(Object value) {
         if (value instanceof BigDecimal decimal) {
             return ByteBuffer.wrap(decimal.unscaledValue().toByteArray());
         } else if (value instanceof LocalDate date) {

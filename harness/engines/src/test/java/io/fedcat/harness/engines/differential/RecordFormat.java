@@ -1,9 +1,12 @@
 package io.fedcat.harness.engines.differential;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fedcat.harness.engines.differential.TableModel.Row;
+import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.table.Table;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -12,6 +15,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -22,13 +26,36 @@ interface RecordFormat {
         Map<String, String> fields = logFields(table);
         return row -> {
             Map<String, Object> record = new HashMap<>();
-            row.values().forEach((column, value) -> record.put(fields.get(column), value));
+            row.values().forEach((column, value) -> put(record, requireNonNull(fields.get(column)), value));
             return json(record).toString().getBytes(StandardCharsets.UTF_8);
         };
     };
 
     /** An encoder for the table's present schema and mapping. */
     Function<Row, byte[]> encoder(Table table);
+
+    /** A mapping that has times and decimals written as Debezium writes them. */
+    static Map<String, String> asDebezium(List<ColumnSpec> columns) {
+        Map<String, String> mapping = new HashMap<>();
+        for (ColumnSpec column : columns) {
+            String type = column.type().toString();
+            String format = type.startsWith("time")
+                    ? "epoch_micros"
+                    : type.equals("date") ? "epoch_days" : type.startsWith("decimal") ? "debezium_decimal" : null;
+            if (format != null) {
+                mapping.put(column.name(), "%s(raw_%s)".formatted(format, column.name()));
+            }
+        }
+        return mapping;
+    }
+
+    private static void put(Map<String, Object> record, String field, Object value) {
+        if (field.endsWith(")")) {
+            record.put(field.substring(field.indexOf('(') + 1, field.length() - 1), AvroFormat.underlying(value));
+        } else {
+            record.put(field, value);
+        }
+    }
 
     /** The log's field for each column. */
     static Map<String, String> logFields(Table table) {

@@ -8,7 +8,7 @@ import java.util.Map;
 enum Setup {
     /** {@code fedcat ingest} into the local log, SQLite, and an attached Iceberg table on the disk. */
     LOCAL(HostSettings.NEW_YORK, Map.of()),
-    /** JSON in Kafka, PostgreSQL, and an attached Iceberg table on S3. */
+    /** JSON in Kafka with times and decimals as Debezium writes them, PostgreSQL, and an attached Iceberg table on S3. */
     JSON_ON_S3(
             HostSettings.TURKISH_ON_LORD_HOWE,
             Map.of("compression.type", "zstd", "segment.ms", "1", "segment.index.bytes", "1024")),

@@ -22,6 +22,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -250,21 +251,26 @@ final class TestedTable implements AutoCloseable {
     }
 
     private void create(Setup setup, Path home, String files) {
+        List<ColumnSpec> columns = model.names().stream()
+                .map(column -> new ColumnSpec(column, model.type(column), column.equals(KEY)))
+                .toList();
         List<SourceSpec> sources = new ArrayList<>();
         if (setup.usesServers()) {
-            sources.add(SourceSpec.log(
+            sources.add(new SourceSpec(
                     "log",
+                    SourceKind.LOG,
                     "kafka://%s/%s?trim=true".formatted(deployment.kafka().addresses(), name),
-                    LANES));
+                    LANES,
+                    LaneVector.EMPTY,
+                    null,
+                    0,
+                    setup == Setup.JSON_ON_S3 ? RecordFormat.asDebezium(columns) : Map.of()));
             sources.add(SourceSpec.rows("rows", deployment.postgres().location() + "/postgres", LANES));
         } else {
             sources.add(SourceSpec.log("log", home.resolve("log").toString(), LANES));
             sources.add(SourceSpec.rows("rows", home.resolve("rows").toString(), LANES));
         }
         sources.add(SourceSpec.files("files", files));
-        List<ColumnSpec> columns = model.names().stream()
-                .map(column -> new ColumnSpec(column, model.type(column), column.equals(KEY)))
-                .toList();
         commit(new CreateTable(TableName.parse(name), columns, sources));
         if (setup.usesServers()) {
             fedcat.run("table", "trim", name, "--yes");

@@ -3,6 +3,7 @@ package io.fedcat.harness.engines.differential;
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -13,7 +14,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Writes to a Kafka topic in transactions. It aborts a copy of half of each batch first, which no query may ever show. */
+/** Writes to a Kafka topic in transactions. It aborts a copy of half of each batch first, and sends a tombstone. No query may ever show those. */
 final class TopicProducer implements AutoCloseable {
     private final String topic;
     private final RecordFormat format;
@@ -45,6 +46,7 @@ final class TopicProducer implements AutoCloseable {
         producer.abortTransaction();
 
         producer.beginTransaction();
+        send(partition, Collections.singletonList(null));
         long end = send(partition, rows.stream().map(encoder).toList());
         producer.commitTransaction();
         return end;
