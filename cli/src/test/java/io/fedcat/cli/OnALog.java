@@ -125,7 +125,7 @@ abstract class OnALog {
                 .contains(reason);
     }
 
-    private static Path file(String suffix, String text) {
+    static Path file(String suffix, String text) {
         try {
             return Files.writeString(Files.createTempFile(dir, "input", suffix), text);
         } catch (IOException e) {

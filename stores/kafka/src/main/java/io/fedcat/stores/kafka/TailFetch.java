@@ -115,11 +115,9 @@ final class TailFetch {
     private void fetch(Node node, List<Lane> lanes, long mostBytes, Tail tail) {
         // A broker fills its reply in this order, so no lane must always come last.
         Collections.shuffle(lanes);
+        long eachAtMost = mostBytes / Math.min(4, lanes.size());
         List<Wanted> wanted = lanes.stream()
-                .map(lane -> new Wanted(
-                        lane.leader(),
-                        lane.shown().to() - (lane.isAnchored() ? 1 : 0),
-                        mostBytes / Math.min(4, lanes.size())))
+                .map(lane -> new Wanted(lane.leader(), lane.shown().to() - (lane.isAnchored() ? 1 : 0), eachAtMost))
                 .toList();
         Map<Integer, PartitionData> replies =
                 topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
@@ -133,12 +131,18 @@ final class TailFetch {
                 tail.unsettled().add(shown.lane());
             } else if (fetched.add(reply, Long.MAX_VALUE, room)) {
                 tail.grown().put(new LaneRange(shown.lane(), shown.to(), fetched.end(), fetched.revision()), fetched);
+            } else if (FetchResponse.recordsSize(reply) >= eachAtMost && room.left() > eachAtMost) {
+                // Its next batch is too large.
+                tail.unsettled().add(shown.lane());
             } else {
                 stuck.add(shown.lane());
             }
         }
-        // Unless others took the room, their next batch is too large, or unusual.
-        if (room.left() > mostBytes / 2) {
+        // Unless others took the room, their next batch is unusual. A check would publish all that they have at once.
+        boolean wasFull =
+                replies.values().stream().mapToLong(FetchResponse::recordsSize).sum() > mostBytes / 2
+                        || room.left() < mostBytes / 2;
+        if (!wasFull || tail.grown().isEmpty()) {
             tail.unsettled().addAll(stuck);
         }
     }
