@@ -87,6 +87,22 @@ class AttachedTableIT extends OnOneNode {
     }
 
     @Test
+    void aStatementChangesOnlyTheTablesOwnRows() throws IOException {
+        ingest(3);
+        ingest(4);
+
+        assertThat(run("sql", "DELETE FROM port.calls WHERE id IN (1, 3)").err())
+                .contains("attached history");
+        assertThat(ids()).isEqualTo("1 2 3 4");
+        run("sql", "DELETE FROM port.calls WHERE id IN (1, 3) AND \"origin-source\" IS NOT NULL")
+                .text();
+        run("correct port.calls --key id=2 --delete").assertFailed(ExitCode.REFUSED, "attached history");
+
+        assertThat(ids()).isEqualTo("1 2 4");
+        run("verify", CALLS).text();
+    }
+
+    @Test
     void fedcatWritesNothingWhereTheOwnerRemovesOrphans() throws IOException {
         List<Path> before = ownersFiles();
         ingest(3);

@@ -118,6 +118,29 @@ class SecurityCommandsIT {
     }
 
     @Test
+    void onlyAPrincipalThatMayEditChangesRowsOutsideTheRowStore() throws IOException {
+        Path definition = Files.writeString(dir.resolve("edited.yaml"), """
+                table: edited.loads
+                columns: [{name: id, type: long, key: true}]
+                sources: [{name: rows, kind: rows, lanes: 1, location: rows}, {name: files, kind: files, location: files}]
+                """);
+        as(operator, "table create -f", definition, "--store-dir", dir.resolve("edited"))
+                .text();
+        Path writer = key("loader", "write", "edited");
+        Path editor = key("eraser", "edit", "edited");
+        as(editor, "sql", "INSERT INTO edited.loads VALUES (1), (2), (3)").text();
+
+        as(writer, "sql", "DELETE FROM edited.loads").assertFailed(ExitCode.REFUSED, "edit on edited.loads");
+        as(writer, "correct edited.loads --key id=1 --delete").assertFailed(ExitCode.REFUSED, "privilege edit");
+        as(editor, "correct edited.loads --key id=2 --delete").text();
+
+        assertThat(as(writer, "sql --csv", "SELECT sum(id) FROM edited.loads")
+                        .text()
+                        .lines())
+                .endsWith("4");
+    }
+
+    @Test
     void aRestoreRevivesKeysOnlyIfItIsToldTo() throws IOException {
         key("leaver", "read", "reports");
         Path backup = dir.resolve("backup");

@@ -3,6 +3,7 @@ package io.fedcat.statements;
 import com.sun.management.OperatingSystemMXBean;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.ColumnSpec;
@@ -74,6 +75,8 @@ public final class EditsMeasurement {
                     () -> statements
                             .execute("DELETE FROM port.events WHERE hash(id) % 100 = 0")
                             .rows());
+            SqlOptions usual = SqlOptions.forThisMachine();
+            SqlEngine inJava = new SqlEngine(stores, new SqlOptions(usual.threads(), usual.memoryMib(), 0));
             CutSource edited = CutSource.newest(client);
             for (String query : QUERIES) {
                 for (int run = 0; run < 4; run++) {
@@ -83,6 +86,9 @@ public final class EditsMeasurement {
                     time(
                             "1% dead:   " + query,
                             () -> engine.query(query, edited).toList().size());
+                    time(
+                            "in Java:   " + query,
+                            () -> inJava.query(query, edited).toList().size());
                 }
             }
             String sql = "DELETE FROM port.events WHERE id = " + keyOf(78);
