@@ -1460,6 +1460,7 @@ components:
       properties:
         table_id: {$ref: "#/components/schemas/Number"}
         deleted: {$ref: "#/components/schemas/Number", description: How many rows corrections may have deleted.}
+        corrected_at: {$ref: "#/components/schemas/Number", description: The version of the table's last correction from format level 12 on.}
         not_ingested:
           description: By row store, how many of its positions hold rows that were handed into it, or lie below its lanes' first positions.
           type: object

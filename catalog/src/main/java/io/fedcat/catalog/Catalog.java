@@ -303,7 +303,8 @@ public final class Catalog implements CatalogView {
                 found.tally().skipped(),
                 found.tally().countedFrom(),
                 found.formerSources(),
-                found.tally().backedUp());
+                found.tally().backedUp(),
+                found.tally().correctedAt());
     }
 
     public PinList pins() {

@@ -8,6 +8,7 @@ import io.fedcat.cli.cluster.NodeCommand;
 import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.UpCommand;
 import io.fedcat.cli.cluster.VoterCommand;
+import io.fedcat.cli.query.ChangesCommand;
 import io.fedcat.cli.query.IcebergRestCommand;
 import io.fedcat.cli.query.SqlCommand;
 import io.fedcat.cli.query.SqlServerCommand;
@@ -82,6 +83,7 @@ public final class Fedcat {
             SalvageCommand.class,
             CorrectCommand.class,
             PurgeCommand.class,
+            ChangesCommand.class,
             WorkersCommand.class,
             PublisherCommand.class,
             MoverCommand.class,

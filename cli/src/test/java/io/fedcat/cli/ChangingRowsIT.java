@@ -32,7 +32,9 @@ class ChangingRowsIT {
                     .flatMap(String::lines)
                     .filter(line -> line.startsWith("fedcat "))
                     .toList()) {
-                String command = line.replace("$t", "tidewater.shipment_events").replace("examples/", "../examples/")
+                String command = line.replace("$t", "tidewater.shipment_events")
+                                .replace("examples/", "../examples/")
+                                .replace("job.cursor", dir.resolve("job.cursor").toString())
                         + (line.contains("table create") ? " --store-dir " + dir.resolve("stores") : "");
                 Object[] words = WORD.matcher(command)
                         .results()

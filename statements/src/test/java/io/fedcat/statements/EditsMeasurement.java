@@ -53,7 +53,7 @@ public final class EditsMeasurement {
     private EditsMeasurement() {}
 
     public static void main(String[] arguments) {
-        Path dir = Path.of(arguments[0]);
+        Path dir = Path.of(arguments[0]).toAbsolutePath();
         int files = Integer.parseInt(arguments[1]) * 1_000_000 / ROWS_PER_FILE;
         try (LocalCluster cluster =
                         LocalCluster.in(dir.resolve("cluster")).nodes(1).start();

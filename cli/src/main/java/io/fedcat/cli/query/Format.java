@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.joining;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a result is printed. {@code fedcat ingest} reads the JSON and the CSV back to the same values. */
@@ -24,6 +27,20 @@ enum Format {
     /** Prints one result, a page at a time. */
     interface Printer {
         void print(List<List<@Nullable Object>> page, boolean first);
+    }
+
+    /** Prints rows until there are no more or they cannot be written, and returns how many it has taken. */
+    long printAll(List<ResultColumn> columns, Supplier<@Nullable List<@Nullable Object>> next, PrintWriter out) {
+        Printer printer = printer(columns, out);
+        long rows = 0;
+        List<List<@Nullable Object>> page;
+        do {
+            page = Stream.generate(next).takeWhile(Objects::nonNull).limit(PAGE).toList();
+            printer.print(page, rows == 0);
+            rows += page.size();
+            // A closed pipe, as after 'head', shows only as an error on the stream. Asking also flushes it.
+        } while (!out.checkError() && page.size() == PAGE);
+        return rows;
     }
 
     Printer printer(List<ResultColumn> columns, PrintWriter out) {

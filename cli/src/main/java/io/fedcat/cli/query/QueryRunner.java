@@ -8,8 +8,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries and prints their results. Only rows go to standard output, so that it can be piped. */
@@ -61,7 +59,7 @@ final class QueryRunner {
         long start = System.nanoTime();
         try (Rows result = backend.query(query, settings.version())) {
             running = result;
-            long rows = print(result, settings.format().printer(result.columns().get(), out));
+            long rows = settings.format().printAll(result.columns().get(), result.next(), out);
             if (settings.format() == Format.TABLE && !out.checkError()) {
                 summarize(result, rows, start);
             }
@@ -76,20 +74,5 @@ final class QueryRunner {
                 Text.count(rows, "row"),
                 result.version().get().map(version -> " at version " + version).orElse(""),
                 Text.duration(Duration.ofNanos(System.nanoTime() - start).toMillis()));
-    }
-
-    private long print(Rows result, Format.Printer printer) {
-        long rows = 0;
-        List<List<@Nullable Object>> page;
-        do {
-            page = Stream.generate(result.next())
-                    .takeWhile(Objects::nonNull)
-                    .limit(Format.PAGE)
-                    .toList();
-            printer.print(page, rows == 0);
-            rows += page.size();
-            // A closed pipe, as after 'head', shows only as an error on the stream. Asking also flushes it.
-        } while (!out.checkError() && page.size() == Format.PAGE);
-        return rows;
     }
 }

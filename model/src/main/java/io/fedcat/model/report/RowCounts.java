@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     earlier release moved those records, or a salvage brought them back.
  * @param formerSources the logs and row stores that were detached, and that rows of the table may have entered by
  * @param backedUp one for each restore that the table has come through, the oldest first. An earlier release kept none.
+ * @param correctedAt the version of the table's last correction from format level 12 on, or 0
  */
 public record RowCounts(
         long tableId,
@@ -27,7 +28,8 @@ public record RowCounts(
         Map<String, Long> skipped,
         @Omittable Map<String, LaneVector> countedFrom,
         @Omittable List<FormerSource> formerSources,
-        @Omittable List<BackedUpLanes> backedUp) {
+        @Omittable List<BackedUpLanes> backedUp,
+        @Omittable long correctedAt) {
     /** In place of a count that nobody knows. After a hand-off that gives it, the log is counted anew from its lanes' starts. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 

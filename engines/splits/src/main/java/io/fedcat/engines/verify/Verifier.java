@@ -103,7 +103,8 @@ public final class Verifier {
                 stores,
                 table,
                 lanesBegin,
-                new RowCounts(table.id(), all, hasLog ? positions : Map.of(), skipped, Map.of(), List.of(), List.of()));
+                new RowCounts(
+                        table.id(), all, hasLog ? positions : Map.of(), skipped, Map.of(), List.of(), List.of(), 0));
     }
 
     /** For a table whose lanes began at 0, as they do unless told otherwise. */

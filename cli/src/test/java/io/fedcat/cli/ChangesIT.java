@@ -1,0 +1,149 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // Each test begins by filling the fields.
+class ChangesIT extends OnOneNode {
+    private String table;
+    private Path home;
+
+    @BeforeEach
+    void createATable(TestInfo test, @TempDir Path directory) throws IOException {
+        home = directory;
+        table = "t." + test.getTestMethod().orElseThrow().getName();
+        run("table create -f", Files.writeString(home.resolve("table.yaml"), """
+                table: %s
+                columns: [{name: id, type: long, key: true}, {name: n, type: int}]
+                sources:
+                  - {name: log, kind: log, lanes: 2, location: log}
+                  - {name: rows, kind: rows, lanes: 2, location: rows}
+                  - {name: files, kind: files, location: files}
+                """.formatted(table)), "--store-dir", home)
+                .text();
+    }
+
+    @Test
+    void eachRowComesOnceHoweverItMoves() throws IOException {
+        ingest("log", 1);
+        ingest("rows", 2);
+        assertThat(changes("")).containsExactlyInAnyOrder("1,0", "2,0");
+        assertThat(changes("")).isEmpty();
+
+        ingest("log", 3);
+        move("log", "rows");
+        ingest("rows", 4);
+        ingest("log", 5);
+        assertThat(changes("--next " + home.resolve("unused"))).hasSize(3);
+        assertThat(changes("")).containsExactlyInAnyOrder("3,0", "4,0", "5,0");
+
+        ingest("log", 6);
+        move("log", "files");
+        move("rows", "files");
+        run("folder --once", table).text();
+        run("sql", "INSERT INTO %s VALUES (7, 0)".formatted(table)).text();
+        assertThat(changes("")).containsExactlyInAnyOrder("6,0", "7,0");
+        assertThat(changes("")).isEmpty();
+    }
+
+    @Test
+    void earlierFilesAreNotOpened() throws IOException {
+        ingest("log", 1);
+        move("log", "files");
+        changes("");
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                Files.delete(file);
+            }
+        }
+        ingest("log", 2);
+
+        assertThat(changes("")).containsExactly("2,0");
+    }
+
+    @Test
+    void aMoverThatBeganBeforeTheLastRunLosesNoRow() throws IOException {
+        ingest("log", 1);
+        try (Stores stores = new Stores()) {
+            WorkerContext context = WorkerContext.of(client, stores, TableName.parse(table), "mover")
+                    .withListener(event -> {
+                        if (event.step() == Step.CLAIMED && Files.notExists(home.resolve("cursor"))) {
+                            assertThat(changes("")).containsExactly("1,0");
+                            run("ingest --source log", table, home.resolve("2.jsonl"))
+                                    .text();
+                        }
+                    });
+            Files.writeString(home.resolve("2.jsonl"), "{\"id\": 2, \"n\": 0}\n");
+            new Mover(context, Route.of("log", "files").every(Duration.ZERO).lanesPerHandOff(2)).drain();
+        }
+
+        assertThat(changes("")).containsExactly("2,0");
+    }
+
+    @Test
+    void deletesComeOnRequestWithTheirOldValues() throws IOException {
+        ingest("log", 1);
+        ingest("rows", 2);
+        changes("");
+        ingest("log", 3);
+        run("sql", "UPDATE %1$s SET n = 9 WHERE id = 1; DELETE FROM %1$s WHERE id > 1".formatted(table))
+                .text();
+
+        assertThat(changes("--deletes")).containsExactly("delete,1,0", "delete,2,0", "insert,1,9");
+    }
+
+    @Test
+    void itPassesOverNoCorrectionAndNoDetachSilently() throws IOException {
+        ingest("rows", 1);
+        ingest("log", 2);
+        changes("");
+        run("correct --key id=1 --set n=5", table).text();
+
+        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a correction since the last run");
+        assertThat(changes("--ignore-corrections")).isEmpty();
+        assertThat(changes("")).isEmpty();
+        run("table detach --discard", table, "log").text();
+        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a source was detached");
+    }
+
+    private List<String> changes(String options) {
+        return run("changes --csv " + options, table, home.resolve("cursor"))
+                .text()
+                .lines()
+                .skip(1)
+                .toList();
+    }
+
+    private void ingest(String source, int id) throws IOException {
+        run(
+                        "ingest --source " + source,
+                        table,
+                        Files.writeString(home.resolve("row.jsonl"), "{\"id\": %s, \"n\": 0}\n".formatted(id)))
+                .text();
+    }
+
+    private void move(String from, String to) {
+        run("mover --once --leave 0s --every 0s --from %s --to %s".formatted(from, to), table)
+                .text();
+    }
+}
