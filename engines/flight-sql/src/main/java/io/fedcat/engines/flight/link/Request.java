@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.link;
 
 import io.fedcat.engines.flight.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +17,9 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     public static final int MAX_BYTES = 4 << 20;
 
     public static final String CREDENTIAL = "fedcat-credential";
+    /** The server sets it if the call is to have only its {@link ThreadShare}. */
+    public static final String CROWDED = "fedcat-crowded";
+
     public static final String USER_AGENT = "user-agent";
 
     /**
@@ -49,6 +53,12 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
 
     public static final List<String> PASSED_HEADERS =
             List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, BOUND_DATES, BOUND_BIGINTS, READ_TIMES, Statement.VERSION);
+
+    public Request inACrowd() {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(CROWDED, "true");
+        return new Request(method, more, messages);
+    }
 
     @Override
     public String toString() {

@@ -24,6 +24,7 @@ public record Setup(
         @Nullable String authority,
         List<String> locations,
         SqlOptions perQuery,
+        SqlOptions inACrowd,
         long maxSpillMib,
         long queryTimeoutMs,
         CopySharing.Room copies) {

@@ -2,6 +2,7 @@ package io.fedcat.engines.flight.runner;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.Statement;
+import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.error.ErrorCode;
 import org.apache.arrow.flight.CallHeaders;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalog a client that shows the caller's own credential
  * @param version the retained version that the call asks for; null for the newest
  */
-record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client) implements FlightServerMiddleware {
+record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, boolean crowded)
+        implements FlightServerMiddleware {
     static final FlightServerMiddleware.Key<Caller> KEY = FlightServerMiddleware.Key.of("fedcat-caller");
 
     static Caller of(CallContext call) {
@@ -24,7 +26,7 @@ record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client) i
     }
 
     static Caller of(FedcatClient catalog, CallHeaders headers) {
-        return new Caller(catalog, versionIn(headers), JavaClient.of(headers));
+        return new Caller(catalog, versionIn(headers), JavaClient.of(headers), headers.containsKey(Request.CROWDED));
     }
 
     boolean zoneBlind() {

@@ -30,16 +30,27 @@ final class Queries {
     /** A query's syntax tree takes hundreds of times the memory of its text. */
     private static final int MAX_SQL_CHARACTERS = 128 * 1024;
 
-    private final SqlEngine engine;
+    private final SqlEngine alone;
+    private final SqlEngine inACrowd;
     private final Prefetcher prefetcher;
     private final BufferAllocator memory;
     private final AllowedLocations locations;
 
-    Queries(SqlEngine engine, Prefetcher prefetcher, BufferAllocator memory, AllowedLocations locations) {
-        this.engine = engine;
+    Queries(
+            SqlEngine alone,
+            SqlEngine inACrowd,
+            Prefetcher prefetcher,
+            BufferAllocator memory,
+            AllowedLocations locations) {
+        this.alone = alone;
+        this.inACrowd = inACrowd;
         this.prefetcher = prefetcher;
         this.memory = memory;
         this.locations = locations;
+    }
+
+    private SqlEngine engineOf(Caller caller) {
+        return caller.crowded() ? inACrowd : alone;
     }
 
     /** Refuses a cut that has a source outside the list, before any store is opened. */
@@ -58,11 +69,11 @@ final class Queries {
     }
 
     Description describe(Caller caller, String sql) {
-        return engine.describe(textOf(caller, sql), cutsOf(caller));
+        return engineOf(caller).describe(textOf(caller, sql), cutsOf(caller));
     }
 
     String withParameters(Caller caller, String template, List<String> constants) {
-        return engine.withParameters(textOf(caller, template), constants);
+        return engineOf(caller).withParameters(textOf(caller, template), constants);
     }
 
     void stream(Caller caller, Statement statement, ServerStreamListener client) {
@@ -90,7 +101,7 @@ final class Queries {
 
     /** The cut is taken here, after any wait, and every row of the result comes from it. */
     private void query(Caller caller, Statement statement, ServerStreamListener client) {
-        try (QueryResult rows = engine.query(textOf(caller, statement.sql()), cutsOf(caller))) {
+        try (QueryResult rows = engineOf(caller).query(textOf(caller, statement.sql()), cutsOf(caller))) {
             if (hasChanged(caller, statement, rows)) {
                 throw Statuses.of(
                         CallStatus.INVALID_ARGUMENT,
@@ -123,7 +134,7 @@ final class Queries {
         Statement.Placeholders prepared = statement.parameters();
         return prepared != null
                 && rows.cut()
-                        .map(cut -> engine.describe(textOf(caller, statement.template()), CutSource.of(cut)))
+                        .map(cut -> engineOf(caller).describe(textOf(caller, statement.template()), CutSource.of(cut)))
                         .filter(now -> !now.shape().equals(prepared.shape()))
                         .isPresent();
     }

@@ -125,11 +125,17 @@ public final class RunnerMain {
     private static ServerServiceDefinition start(Setup setup, ExecutorService threads) throws IOException {
         NativeLibraries.loadAll();
         Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
-        SqlEngine engine = new SqlEngine(stores, setup.perQuery(), new Sandbox(setup.maxSpillMib()));
+        Sandbox sandbox = new Sandbox(setup.maxSpillMib());
+        SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
         warmUp(engine);
         BufferAllocator results = ArrowMemory.newAllocator();
         QueryProducer producer = new QueryProducer(
-                new Queries(engine, new Prefetcher(stores), results, stores.allowedLocations()),
+                new Queries(
+                        engine,
+                        new SqlEngine(stores, setup.inACrowd(), sandbox),
+                        new Prefetcher(stores),
+                        results,
+                        stores.allowedLocations()),
                 results,
                 Duration.ofMillis(setup.queryTimeoutMs()));
         return ServerInterceptors.intercept(

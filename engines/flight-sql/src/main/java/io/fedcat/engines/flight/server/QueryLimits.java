@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.server;
 
 import io.fedcat.engines.duckdb.SqlOptions;
+import io.fedcat.engines.flight.link.ThreadShare;
 import java.time.Duration;
 
 /**
@@ -11,4 +12,8 @@ import java.time.Duration;
  * @param maxSpillMib how much each may write to the temporary directory
  * @param timeout how long each may take, from its arrival until its client has been sent the last row
  */
-public record QueryLimits(int maxQueries, SqlOptions perQuery, long maxSpillMib, Duration timeout) {}
+public record QueryLimits(int maxQueries, SqlOptions perQuery, long maxSpillMib, Duration timeout) {
+    ThreadShare threadShare() {
+        return ThreadShare.of(perQuery, maxQueries, Runtime.getRuntime().availableProcessors());
+    }
+}

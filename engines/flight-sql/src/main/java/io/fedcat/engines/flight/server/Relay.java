@@ -97,7 +97,7 @@ final class Relay {
             }
             try {
                 long began = System.nanoTime();
-                link.write(request);
+                link.write(runners.areCrowded() ? request.inACrowd() : request);
                 if (!passMessages(link, principal)) {
                     return OpenCall.CANCELLED;
                 }

@@ -32,6 +32,7 @@ final class Runners implements AutoCloseable {
 
     private final RunnerCommand command;
     private final int slots;
+    private final int crowd;
 
     /** The most recently used comes first. */
     private final Deque<Idle> idle = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class Runners implements AutoCloseable {
     Runners(RunnerCommand command, int slots) throws IOException {
         this.command = command;
         this.slots = slots;
+        this.crowd = command.limits().threadShare().fromQueries();
         this.spare = new Runner(command);
     }
 
@@ -108,6 +110,10 @@ final class Runners implements AutoCloseable {
             waiting.remove(waiter);
             notifyAll();
         }
+    }
+
+    synchronized boolean areCrowded() {
+        return busy.size() - rehearsing.size() >= crowd;
     }
 
     synchronized void noteSuccess(String credential, Request request, Duration took) {

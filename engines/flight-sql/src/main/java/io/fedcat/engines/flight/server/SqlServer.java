@@ -94,6 +94,7 @@ public final class SqlServer implements AutoCloseable {
                 authority == null ? null : authority.toString(),
                 locations.lines(),
                 limits.perQuery(),
+                limits.threadShare().options(),
                 limits.maxSpillMib(),
                 limits.timeout().toMillis(),
                 copies);

@@ -36,6 +36,7 @@ class RunnerMainIT {
                 null,
                 List.of(dir.toString()),
                 SqlOptions.forThreads(1),
+                SqlOptions.forThreads(1),
                 1,
                 1,
                 CopySharing.Room.in(Files.createDirectory(dir.resolve("copies")), 1));
