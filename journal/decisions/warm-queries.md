@@ -49,7 +49,10 @@ and a killed one needs no recovery. The room is one sum in a locked file, so a s
 
 **A row store's uncached rows stay decoded.** A memo by exact range would hardly ever hit, since the revision changes three times a second. So the next query asks for the differences between the two revisions, and reads only those and the new rows.
 
-**A count takes whole cached files' rows from the index,** unless the table has dead rows. The table's own files are still opened, so that a count fails when one is lost.
+**A count takes whole cached files' rows from the index,** unless the table has dead rows. A plain `SELECT count(*)` takes those of the table's own files from its manifests too, since DuckDB would pass every row through the view's union.
+Their footers are still checked, so that a count fails when one is lost.
+
+**A query that runs alone gets a thread for each core, and one in a crowd a share.** Eight queries of 32 threads would leave a pool's 20 threads about two cores. `SET threads` takes 3 to 5 ms, so there are two sizes, each with DuckDBs of its own.
 
 **A new runner rehearses.** Its first query takes 3 to 4 s and 5 to 8 s of processor time, mostly to load classes. While its credential has other runners, it first repeats the last four quick queries, and calls wait for whichever runner is free first.
 

@@ -41,6 +41,9 @@ record ParsedQuery(
                     + "|(?<word>[\\w\\P{ASCII}][\\w$\\P{ASCII}]*+)",
             Pattern.DOTALL);
 
+    private static final Pattern PLAIN_COUNT = Pattern.compile(
+            "(?i)\\s*SELECT\\s+count\\([*1]?\\)(\\s+AS\\s+\\w+)?\\s+FROM\\s+[\\w\"]+\\.[\\w\"]+[\\s;]*");
+
     private static final Set<String> DUCKDB_SCHEMAS = Set.of("information_schema", "pg_catalog");
 
     static ParsedQuery parse(Database database, String sql) {
@@ -123,6 +126,11 @@ record ParsedQuery(
     ParsedQuery withSchemas(Database database) {
         return new ParsedQuery(
                 explain, schemas.writeInto(select, database), tables, readsRows, keepsOrder, tree, schemas);
+    }
+
+    /** Whether it is a count of all the rows of one table, and nothing else. */
+    boolean isPlainCount() {
+        return tables.size() == 1 && PLAIN_COUNT.matcher(text()).matches();
     }
 
     String text() {

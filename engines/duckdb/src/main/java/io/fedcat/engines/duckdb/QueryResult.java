@@ -36,8 +36,10 @@ public final class QueryResult implements AutoCloseable {
     private List<ResultValues.Reader> readers = List.of();
     private boolean checkedAgain;
 
+    /** @param sql what is run, which has the same result as what was {@code written} */
     QueryResult(
             Database database,
+            String written,
             String sql,
             @Nullable HeldCut held,
             List<TableView> views,
@@ -47,7 +49,7 @@ public final class QueryResult implements AutoCloseable {
         this.held = held;
         this.views = views;
         this.again = again;
-        try (PreparedStatement statement = database.prepare(sql)) {
+        try (PreparedStatement statement = database.prepare(written)) {
             this.columns = columnsOf(statement.getMetaData());
         } catch (SQLException e) {
             throw database.explain(e);

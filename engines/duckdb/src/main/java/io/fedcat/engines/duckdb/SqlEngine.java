@@ -84,6 +84,12 @@ public final class SqlEngine {
             return new QueryResult(
                     database,
                     query.text(),
+                    query.isPlainCount()
+                            ? "SELECT count(*) + %s::BIGINT FROM %s"
+                                    .formatted(
+                                            views.get(0).rowsToAdd(),
+                                            query.schemas().nameOf(tables.get(0).name()))
+                            : query.text(),
                     held,
                     query.readsRows() ? views : List.of(),
                     () -> prepareAgain(database, query, tables));
@@ -203,7 +209,7 @@ public final class SqlEngine {
                         options,
                         database))
                 .toList();
-        views.forEach(view -> view.createIn(database, query.schemas()));
+        views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount()));
         return views;
     }
 

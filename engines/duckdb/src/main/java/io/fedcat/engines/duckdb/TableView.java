@@ -70,13 +70,29 @@ record TableView(
         return select(columns, column -> "NULL") + " WHERE false";
     }
 
-    void createIn(Database database, Schemas schemas) {
+    /** The rows that {@link #createIn} leaves out for a plain count. The files among them are still checked, so a lost one is noticed. */
+    long rowsToAdd() {
+        return counted
+                + listed.stream()
+                        .filter(this::hasExactRows)
+                        .flatMap(some -> some.files().stream())
+                        .mapToLong(file -> file.split().file().rows())
+                        .sum();
+    }
+
+    /** Nothing vouches for the counts in another writer's manifests. */
+    private boolean hasExactRows(ListedFiles some) {
+        return !scan.hasDead() && !some.source().showsAttachedTable();
+    }
+
+    /** @param forCount whether the view is only counted, and {@link #rowsToAdd} is added. DuckDB would pass each row through the union. */
+    void createIn(Database database, Schemas schemas, boolean forCount) {
         Table table = scan.table();
         List<Column> columns = schemas.columnsOf(table);
         List<String> parts = new ArrayList<>();
         for (ListedFiles some : listed) {
             ParquetScan parquet = new ParquetScan(database, table, columns, some.source());
-            List<LocalFile> whole = new ArrayList<>(some.files());
+            List<LocalFile> whole = new ArrayList<>(forCount && hasExactRows(some) ? List.of() : some.files());
             // Cached files have the field ids of the file store beside which they lie.
             if (TableCache.homeOf(table).filter(some.source()::equals).isPresent()) {
                 whole.addAll(cached.whole());
@@ -90,7 +106,7 @@ record TableView(
                     readers, TableScan.of(table).select(columns), this::unlisted, laneRows, database::noteScanFailure));
             parts.add(select(columns, BatchVectors::expression) + " FROM " + call);
         }
-        if (counted > 0) {
+        if (counted > 0 && !forCount) {
             parts.add(select(columns, column -> "error('the plan of this query was misread')") + " FROM repeat(true, "
                     + counted + ")");
         }

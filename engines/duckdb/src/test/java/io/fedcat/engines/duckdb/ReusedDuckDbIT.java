@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +102,27 @@ class ReusedDuckDbIT {
         assertThat(CATALOG.engine().query(sums, CutSource.of(earlier)).toList()).containsExactly(row(20L, 20));
         assertThat(CATALOG.query("SELECT sum(b)::int FROM t.recent")).containsExactly(row(21));
         assertThat(CATALOG.query(sums)).containsExactly(row(21L, 1119));
+    }
+
+    @Test
+    void aPlainCountHasEveryStoresRowsAndNoticesALostFile() throws IOException {
+        TestTable table = CATALOG.create("t.counted");
+        table.put(FILES, 0, 1, id -> Map.of());
+        table.put(LOG, 10, 20, id -> Map.of());
+        table.put(ROWS, 100, 200, id -> Map.of());
+        Table rendered = table.cut().table();
+        CATALOG.stores().cache(rendered).render(rendered);
+        table.put(LOG, 1000, 2000, id -> Map.of());
+        table.correct(Correction.deletion(Map.of("id", 150)));
+
+        QueryResult result = CATALOG.engine().query("select count(*) AS n from t.counted;", CATALOG.newest());
+        assertThat(result.columns()).containsExactly(new QueryResult.ResultColumn("n", "BIGINT"));
+        assertThat(result.toList()).containsExactly(row(1110L));
+        assertThat(CATALOG.query("SELECT 2 * count(*) FROM t.counted")).containsExactly(row(2220L));
+
+        Files.delete(table.files().get(0));
+        assertThatThrownBy(() -> CATALOG.query("SELECT count(*) FROM t.counted"))
+                .isInstanceOf(MissingDataException.class);
     }
 
     private static List<List<@Nullable Object>> query(SqlEngine engine, String sql) {
