@@ -744,6 +744,31 @@ public abstract class RowStoreContract extends StoreContract {
         }
     }
 
+    /** A store may remember what it has told. */
+    @Test
+    void differencesDoNotDependOnWhatWasAskedBefore() {
+        stage(2, 0, 0, rows(0, 20, "first"));
+        for (long step = 1; step < 12; step++) {
+            stage(2 * step + 1, 20, 2 * step, rows(19, 20, "abandoned"));
+            stage(2 * step + 2, 20, 2 * step, step % 3 == 0 ? List.of() : rows(step, step + 1, "corrected"));
+        }
+        Random random = new Random(1);
+
+        for (int asked = 0; asked < 200; asked++) {
+            long one = random.nextInt(12);
+            long other = Math.min(11, asked % 2 == 0 ? random.nextInt(12) : one + 1);
+            RowStore asker = asked % 10 == 0 ? open(events) : store;
+            store = asker;
+
+            assertThat(asker.differences(range(2, 20, 2 * one + 2), 2 * other + 2))
+                    .containsExactlyElementsOf(LongStream.rangeClosed(Math.min(one, other) + 1, Math.max(one, other))
+                            .filter(step -> step >= 2 && step % 3 != 0)
+                            .boxed()
+                            .toList());
+            assertMissing(() -> asker.differences(range(2, 20, 2 * one + 2), 2 * other + 3));
+        }
+    }
+
     /** A store may keep such stagings apart from the small ones. */
     @Test
     void largeStagingsAreErasedCorrectedFoundWidenedAndCollectedLikeSmallOnes() {

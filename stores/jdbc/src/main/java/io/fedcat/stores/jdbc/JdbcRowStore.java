@@ -64,6 +64,8 @@ final class JdbcRowStore implements RowStore {
     /** By lane, the position below which the next {@link #spotCheck} counts. */
     private final Map<Integer, Long> uncheckedBelow = new ConcurrentHashMap<>();
 
+    private final Map<Integer, KnownCorrections> corrections = new ConcurrentHashMap<>();
+
     /** @param open is given what creates a lane's tables */
     JdbcRowStore(Tenancy tenancy, Dialect dialect, Function<Database.Update, Database> open) {
         this.tenancy = tenancy;
@@ -278,7 +280,12 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public List<Long> differences(LaneRange range, long otherRevision) {
-        return read(range, versions -> versions.differences(range, otherRevision));
+        return corrections
+                .computeIfAbsent(range.lane(), lane -> new KnownCorrections())
+                .between(
+                        range,
+                        otherRevision,
+                        from -> read(range, versions -> versions.correctionsSince(from, range, otherRevision)));
     }
 
     @Override

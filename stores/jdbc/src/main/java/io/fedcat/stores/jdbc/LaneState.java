@@ -304,6 +304,11 @@ final class LaneState {
         }
     }
 
+    List<Long> revisionsBetween(long first, long last) throws SQLException {
+        return sql.query(
+                row -> row.getLong(1), "SELECT revision FROM revisions WHERE revision BETWEEN ? AND ?", first, last);
+    }
+
     /** The newest revision that the lane holds at or below this one. */
     Held newestUpTo(long revision) throws SQLException {
         List<Held> found = sql.query(

@@ -296,27 +296,30 @@ final class Versions {
         return written;
     }
 
-    /** See {@link io.fedcat.stores.RowStore#differences}. */
-    List<Long> differences(LaneRange range, long otherRevision) throws SQLException {
+    /** The revisions from {@code from} to the later of the range's and the other, for {@link KnownCorrections}. */
+    KnownCorrections.Chain correctionsSince(long from, LaneRange range, long otherRevision) throws SQLException {
         state.requireRange(range);
         state.requireRevision(otherRevision);
-        long earlier = Math.min(range.revision(), otherRevision);
+        if (from != otherRevision && from != range.revision()) {
+            state.requireRevision(from);
+        }
         long later = Math.max(range.revision(), otherRevision);
-        state.requireNoSalvage(earlier, later);
-        // The sums leave the database no index to choose but that of superseded versions.
-        return sql
+        state.requireNoSalvage(from, later);
+        NavigableMap<Long, long[]> chain = new TreeMap<>();
+        state.revisionsBetween(from, later).forEach(revision -> chain.put(revision, new long[0]));
+        // The database has no index to choose but that of superseded versions.
+        sql
                 .query(
-                        row -> row.getLong(1),
-                        "SELECT fedcat_position FROM versions WHERE fedcat_until > ? AND fedcat_until <= ?"
-                                + " AND fedcat_position + 0 >= ? AND fedcat_position + 0 < ?",
-                        earlier,
-                        later,
-                        range.from(),
-                        range.to())
+                        row -> new long[] {row.getLong(1), row.getLong(2)},
+                        "SELECT fedcat_until, fedcat_position FROM versions WHERE fedcat_until > ? AND fedcat_until <= ?",
+                        from,
+                        later)
                 .stream()
-                .distinct()
-                .sorted()
-                .toList();
+                .collect(Collectors.groupingBy(version -> chain.ceilingKey(version[0])))
+                .forEach((revision, ended) -> chain.put(
+                        revision,
+                        ended.stream().mapToLong(version -> version[1]).toArray()));
+        return new KnownCorrections.Chain(chain, state.keptRevision());
     }
 
     /** The rows of a range. Only the deleted rows are counted, through their index. */
