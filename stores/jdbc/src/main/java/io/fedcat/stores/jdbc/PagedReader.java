@@ -35,6 +35,9 @@ final class PagedReader implements BatchReader {
     private final ReadAhead<Fitted> ahead = new ReadAhead<>();
     private final Queue<Batch> batches = new ArrayDeque<>();
 
+    /** Whoever reads many shorter ranges has threads of its own for them. */
+    private final boolean isLong;
+
     private LaneRange rest;
     private long pagePositions;
 
@@ -45,7 +48,8 @@ final class PagedReader implements BatchReader {
         this.rest = range;
         this.columns = columns;
         this.pages = pages;
-        this.pagePositions = range.length() > 2 * LONG_PAGE && fitsAPage(columns) ? LONG_PAGE : PAGE_POSITIONS;
+        this.isLong = range.length() > 4 * LONG_PAGE;
+        this.pagePositions = isLong && fitsAPage(columns) ? LONG_PAGE : PAGE_POSITIONS;
     }
 
     static BatchReader of(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
@@ -57,7 +61,7 @@ final class PagedReader implements BatchReader {
         while (batches.isEmpty() && rest.length() > 0) {
             LaneRange page =
                     rest.upTo(ahead.firstAfter(rest.from()).orElse(rest.to())).upTo(rest.from() + pagePositions);
-            if (pagePositions == LONG_PAGE) {
+            if (isLong && pagePositions == LONG_PAGE) {
                 askAfter(page.to());
             }
             // It moves on only once the page is here, so that asking again never skips a row.
