@@ -455,4 +455,6 @@ any kind. All were fixed, except for the README's [known issues](../docs/known-i
 - [Which optimizations earn their place](earning-their-place.md)
 - [Witnesses left on former hosts](former-hosts.md)
 - [Worker pools](worker-pools.md)
+- [A wide row or a long key stopped its lane](bugs/stores/wide-rows-and-long-keys.md)
+- [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md)
 - [Workers take turns](workers-take-turns.md)

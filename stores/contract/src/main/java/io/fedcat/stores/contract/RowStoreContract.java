@@ -721,6 +721,27 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void aKeyOfManyColumnsIsFoundByItsLast() {
+        Fixture keyed = events.drop("note");
+        for (int id = 3; id < 42; id++) {
+            keyed = keyed.addKey(id, "key" + id, "long");
+        }
+        List<Row> rows = LongStream.range(0, 2)
+                .mapToObj(last -> Row.of(
+                        new Origin("log", 0, last),
+                        last,
+                        LongStream.range(0, 40)
+                                .map(i -> i == 39 ? last : i)
+                                .boxed()
+                                .toArray()))
+                .toList();
+        open(keyed).stage(new Revision(1, 0, 0, 0, rows, List.of()), keyed.all());
+
+        assertThat(open(keyed).find(range(0, 2, 1), keyed.all(), rows.get(1).values()))
+                .containsExactly(rows.get(1));
+    }
+
+    @Test
     void originsComeInRunsThatSkipADeletedRowUnlessItIsAskedFor() {
         List<Row> rows = LongStream.range(0, 9)
                 .mapToObj(position ->

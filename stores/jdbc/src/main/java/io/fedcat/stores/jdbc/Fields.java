@@ -25,6 +25,9 @@ final class Fields {
     /** PostgreSQL allows a table 1,600 columns in its life. The rest are left for keys. */
     private static final int MOST_COLUMNS = 1500;
 
+    /** PostgreSQL indexes no more columns. A search tests the key's others in the rows that it finds. */
+    private static final int MOST_INDEXED = 32;
+
     private final Transaction sql;
     private final Map<String, Entry> entries = new TreeMap<>();
     private int lastNumber;
@@ -108,6 +111,7 @@ final class Fields {
         return IntStream.range(0, columns.size())
                 .filter(i -> columns.columns().get(i).key()
                         && !is(columns.fields().get(i).name(), State.DROPPED))
+                .limit(MOST_INDEXED)
                 .mapToObj(i -> {
                     String value = keyExpression(columns.fields().get(i));
                     return digested && KeyDigest.covers(Kind.of(columns.types().get(i))) ? KeyDigest.of(value) : value;

@@ -387,6 +387,7 @@ final class JdbcRowStore implements RowStore {
         for (int lane :
                 IntStream.range(0, start.size()).filter(database::exists).toArray()) {
             Versions.Kept kept = new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
+            corrections.remove(lane);
             try {
                 freed += collectEvenIfFull(lane, kept);
             } catch (NoRoomException e) {
