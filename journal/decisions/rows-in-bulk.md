@@ -34,17 +34,17 @@ the host's load went from 30 to 190 meanwhile, so trust the processor times to a
 
 | In PostgreSQL | Old | `COPY` into `versions` | With parts |
 |---|--:|--:|--:|
-| Staging | 22.0, 22.8 | 6.4, 6.9 | 2.3, 2.6, 2.6 |
+| Staging | 22.0, 22.8 | 6.4, 6.9 | 2.0, 2.1, 2.1; earlier 2.3 to 2.6 |
 | Collecting, without the vacuum | 0.4, 0.5 | 0.5, 0.7 | 0.05 |
-| Reading out | 2.2, 2.3 | 2.0, 2.2 | 2.6, 2.7, 2.7; see below |
-| Looking up 10,000 keys in one lane, ms | 3,500 and 16,800 | 35, 39 | 118 to 141, in 20 parts |
-| Correcting 625 rows, ms | 54, 152 | 36, 39 | 46 to 78 |
-| Reading 100 corrected rows, ms | 51, 64 | 3 | 6 to 9 |
+| Reading out | 2.2, 2.3 | 2.0, 2.2 | 1.7, 2.1, 2.1; with sorts 2.6 to 2.7 |
+| Looking up 10,000 keys in one lane, ms | 3,500 and 16,800 | 35, 39 | 81 to 141, in 20 parts |
+| Correcting 625 rows, ms | 54, 152 | 36, 39 | 34 to 78 |
+| Reading 100 corrected rows, ms | 51, 64 | 3 | 4 to 9 |
 
 | In fedcat, once compiled | Old | New |
 |---|--:|--:|
-| Staging into PostgreSQL | 8.4 | 1.1 to 1.4 |
-| Reading out: processor time; the reader's wait | 3.2; 4.9 | 2.6 to 3.6; 1.7 to 2.0 |
+| Staging into PostgreSQL | 8.4 | 0.9 to 1.4 |
+| Reading out: processor time; the reader's wait | 3.2; 4.9 | 2.5 to 3.6; 1.2 to 2.0 |
 | Listing origins for the collector | 0.22 | 0.02 |
 | SQLite: staging; reading | 18.4; 6.2 | 16.4; 5.0 |
 | SQLite: 10,000 keys; 625 corrections; 100 corrected rows, ms | 1,940; 100; 40 | 50; 90; 7 |
@@ -56,6 +56,22 @@ the host's load went from 30 to 190 meanwhile, so trust the processor times to a
   good statistics, so each transaction turns off sequential scans, bitmap scans and sorts.
 - **Pages are read ahead,** six at a time, because a row store of 16 lanes has one mover.
 - **`differences` remembers** what committed revisions corrected. A cut asked once for each revision at which a file was cached, at 0.6 to 2.5 ms each. It now asks once for each lane that has changed.
+
+## The whole scenario
+
+These are single runs on four cores of a busy host, with the stores and the load on them too. Every answer was right. **400,000 events a second on 32 cores were not run.**
+
+```sh
+bin/fedcat bench-queries tidewater --load-tables 0 --queries 0 --probes 0 --route rows --events 50000 --warm-up 80 --seconds 54
+bin/fedcat bench-queries tidewater --load-tables 0 --queries 0 --probes 0 --events 1000 --corrections 10000 --warm-up 25 --seconds 20
+```
+
+The first kept up, with a longest stay of 42 s, and saved all its 100 corrections a second. PostgreSQL took 12.1 s for a million events, which includes costs that do not grow with the rate, and the pool 32.5.
+In the pool's profile, the renderer's copying of files that a correction or a hand-off had touched took a quarter, decoding the log a quarter, and decoding the row store a quarter.
+The second saved 8,446 corrections a second beside 9,942 inserts, with all four cores full.
+
+Each row is still read out of PostgreSQL by the renderer and by the mover, and by any front or query that comes before the renderer, at 2 each. The mover into the row store has the rows in memory, and could
+leave them in the cache as a publisher does. That is the next thing to build.
 
 ## The layout
 
