@@ -29,7 +29,7 @@ public final class Renderer extends Worker {
     @Override
     public boolean round() {
         Table table = catalog.table();
-        TableCache.Progress progress = context.stores().cache(table).render(table);
+        TableCache.Progress progress = context.stores().cache(table).render(table, catalog::level);
         if (progress.files() > 0) {
             String detail = "%d files, with %d positions from the stores and %d from other cached files"
                     .formatted(progress.files(), progress.decoded(), progress.copied());

@@ -6,6 +6,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,6 +34,21 @@ final class CacheCodec {
                 .putInt(checksum(out.array(), out.size()))
                 .array());
         return out.toArray();
+    }
+
+    static void writeChunks(ByteWriter out, List<Chunk> chunks) {
+        List<ChunkSchema> schemas =
+                chunks.stream().map(Chunk::schema).distinct().toList();
+        out.list(schemas, CacheCodec::writeSchema).list(chunks, (same, chunk) -> {
+            writeFile(same, chunk.file());
+            same.number(schemas.indexOf(chunk.schema())).list(chunk.ranges(), CacheCodec::writeRange);
+        });
+    }
+
+    static List<Chunk> readChunks(ByteReader in, CacheDirectory directory) {
+        List<ChunkSchema> schemas = in.list(CacheCodec::readSchema);
+        return in.list(
+                same -> new Chunk(readFile(same, directory), same.oneOf(schemas), same.list(CacheCodec::readRange)));
     }
 
     static void writeSchema(ByteWriter out, ChunkSchema schema) {
@@ -86,11 +102,11 @@ final class CacheCodec {
         return in.flag() ? ByteBuffer.wrap(in.bytes()) : null;
     }
 
-    static void writeRange(ByteWriter out, LaneRange range) {
+    private static void writeRange(ByteWriter out, LaneRange range) {
         out.number(range.lane()).number(range.from()).number(range.to()).number(range.revision());
     }
 
-    static LaneRange readRange(ByteReader in) {
+    private static LaneRange readRange(ByteReader in) {
         return new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number());
     }
 

@@ -106,12 +106,12 @@ public final class CacheCollector {
         present.addAll(indexes);
         present.forEach(name -> uses.putIfAbsent(name, new Use()));
         indexesRead.retainAll(present);
+        newest = Index.newest(directory, newest);
         for (String name : indexes) {
             if (!indexesRead.contains(name)) {
-                Index.read(directory, name).ifPresent(this::markInUse);
+                Index.read(directory, name, newest).ifPresent(this::markInUse);
             }
         }
-        newest = Index.newest(directory, newest);
         markInUse(newest);
         uses.keySet().retainAll(present);
 

@@ -72,6 +72,12 @@ public interface CacheDirectory {
 
     void deleteIndex(String name);
 
+    /** Writes a part of an index among the files, and returns its name. */
+    String writePage(long version, byte[] content);
+
+    /** It is empty if there is no such page. */
+    byte[] readPage(String name);
+
     /** Unlike other files, a head has a name of its writer's choice. */
     void writeHead(String name, byte[] content);
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * The chunks that one writer may use: those of the newest index, and those that it has used or written lately. One thread at a
@@ -103,6 +104,13 @@ final class KnownChunks {
         Set<String> listed = index.fileNames();
         damaged.removeIf(name -> !check.present().contains(name) && !listed.contains(name));
         check.missing().forEach(this::discard);
+        List<IndexPage> present = index.pages().stream()
+                .filter(page -> check.present().contains(page.name()))
+                .toList();
+        if (present.size() < index.pages().size()) {
+            // The next index is written although its chunks are the same, and has them in new pages.
+            index = new Index(index.name(), List.of(), present);
+        }
     }
 
     /**
@@ -135,8 +143,9 @@ final class KnownChunks {
      * Keeps only the chunks that cover a cut, unless a later cut has been covered, and publishes them when that is due.
      *
      * @param atOnce whether to publish any change now, rather than only as often as the lease needs
+     * @param mayPage see {@link Index#write}
      */
-    void settle(long cutVersion, List<Chunk> used, boolean atOnce) {
+    void settle(long cutVersion, List<Chunk> used, boolean atOnce, BooleanSupplier mayPage) {
         if (cutVersion >= version) {
             version = cutVersion;
             chunks.clear();
@@ -148,7 +157,7 @@ final class KnownChunks {
             confirmedAt = Math.max(confirmedAt, loadedAt);
         } else if (atOnce || isOlder(confirmedAt, PUBLISH_EVERY)) {
             long now = System.nanoTime();
-            index = Index.write(directory, version, all());
+            index = Index.write(directory, version, all(), index, mayPage);
             confirmedAt = now;
         }
     }

@@ -88,7 +88,7 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
      */
     Stream<Chunk> chunks() {
         return uses.stream()
-                .map(use -> use.isWhole() && source.kind() == SourceKind.ROWS
+                .map(use -> use.isWhole()
                         ? new Chunk(use.chunk().file(), use.chunk().schema(), use.ranges())
                         : use.chunk());
     }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -151,7 +152,12 @@ public final class TableCache {
     }
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
-    public synchronized Progress render(Table table) {
+    public Progress render(Table table) {
+        return render(table, () -> FormatLevel.LEVEL_11);
+    }
+
+    /** @param level the catalog's, which is asked for only if the index is long */
+    public synchronized Progress render(Table table, Supplier<FormatLevel> level) {
         KnownChunks chunks = known(table);
         chunks.expire();
         chunks.reload();
@@ -169,7 +175,10 @@ public final class TableCache {
                         : RenderPlan.toMerge(cover),
                 Integer.MAX_VALUE);
         chunks.settle(
-                table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), true);
+                table.changedAt(),
+                covers.stream().flatMap(SourceCover::chunks).toList(),
+                true,
+                () -> level.get().has(FormatLevel.LEVEL_12));
         return rendering.progress();
     }
 

@@ -3,6 +3,7 @@ package io.fedcat.stores.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
@@ -10,10 +11,12 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.Stores;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,8 +24,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Follows the plans for a busy log, without writing their files, and counts the work. */
 class RenderPlanTest {
@@ -72,6 +78,49 @@ class RenderPlanTest {
         assertThat(copied).isLessThan(2 * decoded);
         assertThat(maxFiles).isLessThan(600);
         assertThat(maxCopiedToComplete).isLessThan(5 * RenderPlan.MAX_POSITIONS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400000, 120, 1.3, 70", "400000, 10, 1.1, 35", "10000, 120, 2, 40"})
+    void segmentsAreMergedIntoStretchesOfTimeThatAHandOffTakesWhole(
+            int rate, int leave, double mostCopies, int mostFiles) {
+        MovePolicy move = new MovePolicy("files", new TimeSpan(1000L * leave), new TimeSpan(1000L * HAND_OFF_EVERY));
+        long perRound = rate / 4 / LANES;
+        long[] start = new long[LANES];
+        long[] end = new long[LANES];
+        int maxFiles = 0;
+        for (int round = 1; round <= 4 * SECONDS; round++) {
+            long from = end[0];
+            Arrays.fill(end, from + perRound);
+            Table table = table(start, end);
+            table = table.with(table.source("log").moving(move));
+            chunks.add(new Chunk(
+                    new CachedFile("/" + files++, perRound * LANES, 0, Map.of()),
+                    ChunkSchema.of(table, table.source("log"), HOME),
+                    IntStream.range(0, LANES)
+                            .mapToObj(lane -> LaneRange.of(lane, from, from + perRound))
+                            .toList()));
+            maxFiles = Math.max(maxFiles, chunks.size());
+            if (round % 4 == 0) {
+                assertThat(RenderPlan.toComplete(cover(table))).isEmpty();
+                follow(table, SegmentMerges::of);
+            }
+            if (round % (4 * HAND_OFF_EVERY) == 0) {
+                long old = Math.max(0, end[0] - 4L * leave * perRound);
+                TimeOrder.of(cover(table).uses()).stream()
+                        .takeWhile(use -> use.ranges().get(0).to() <= old)
+                        .forEach(use -> use.ranges().forEach(range -> start[range.lane()] = range.to()));
+                assertThat(old - start[0])
+                        .as("what waits for younger rows")
+                        .isLessThan(4 * perRound * HAND_OFF_EVERY / 2);
+            }
+        }
+        double copies = (double) copied / (double) (end[0] * LANES);
+        System.out.printf(
+                "at %s a second, a row was copied %.2f times; at most %s files in a cover%n", rate, copies, maxFiles);
+
+        assertThat(copies).isLessThan(mostCopies);
+        assertThat(maxFiles).isLessThan(mostFiles);
     }
 
     @Test

@@ -218,6 +218,16 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
+    public String writePage(long version, byte[] content) {
+        return write(newPath(files, version, ".page"), content);
+    }
+
+    @Override
+    public byte[] readPage(String name) {
+        return readIfPresent(files + name);
+    }
+
+    @Override
     public void writeHead(String name, byte[] content) {
         createDirectory(heads);
         write(heads + prefix(0) + name, content);
