@@ -5,6 +5,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the segments of a table's cuts, through their {@link Head}s, and remembers them for a while. It is safe for any thread. */
@@ -22,10 +22,14 @@ final class FoundSegments {
     /** {@link HeadCollector} relies on this. */
     static final Duration REMEMBERED_FOR = Duration.ofSeconds(10);
 
-    /** So few new records have no segment unless their log is busy, and are quicker to read than the heads are to list. */
+    /** Fewer new records have no segment unless their log is busy, and are quicker to read than the heads are to list. */
     private static final long WORTH_A_LISTING = 256;
 
+    /** So many are worth one although the last found no head. */
+    private static final long ALWAYS_WORTH_A_LISTING = 8_192;
+
     private static final Duration LIST_AT_MOST_EVERY = Duration.ofMillis(200);
+    private static final Duration QUIET_FOR = Duration.ofSeconds(30);
 
     private record Seen(Chunk segment, long atNanos) {}
 
@@ -35,7 +39,11 @@ final class FoundSegments {
     /** The blocks that have had a head lately, each with the name that was last tried. */
     private final Map<Block, String> blocks = new HashMap<>();
 
+    /** For each log's lanes, the position after the last segment that has been seen. */
+    private final Map<String, long[]> reached = new HashMap<>();
+
     private @Nullable Long listedAtNanos;
+    private boolean foundNoHead;
 
     FoundSegments(Executor threads) {
         this.threads = threads;
@@ -46,10 +54,11 @@ final class FoundSegments {
         long now = System.nanoTime();
         if (seen.values().removeIf(each -> now - each.atNanos > REMEMBERED_FOR.toNanos()) && seen.isEmpty()) {
             blocks.clear();
+            reached.clear();
         }
         Map<Block, String> due = new HashMap<>();
         blocks.forEach((block, tried) -> block.in(table)
-                .filter(log -> beyond(segments(), log, block.lanes()) > 0)
+                .filter(log -> beyond(reached, log, block.lanes()) > 0)
                 .map(log -> block.headOf(log.lanes()))
                 .filter(name -> !name.equals(tried))
                 .ifPresent(name -> due.put(block, name)));
@@ -63,19 +72,10 @@ final class FoundSegments {
      * @param others the chunks that the caller has from an index
      */
     synchronized List<Chunk> search(CacheDirectory directory, Table table, List<Chunk> others) {
-        List<Chunk> all = Stream.concat(others.stream(), segments().stream()).toList();
-        long missing = table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.LOG)
-                .mapToLong(log -> Math.min(
-                        WORTH_A_LISTING,
-                        beyond(all, log, IntStream.range(0, log.lanes().count()))))
-                .sum();
-        long now = System.nanoTime();
-        if (listedAtNanos == null
-                ? missing > 0
-                : missing >= WORTH_A_LISTING && now - listedAtNanos >= LIST_AT_MOST_EVERY.toNanos()) {
-            listedAtNanos = now;
+        if (isWorthListing(table, others)) {
+            listedAtNanos = System.nanoTime();
             Set<String> names = directory.listHeads();
+            foundNoHead = names.isEmpty();
             Set<Block> listed =
                     names.stream().flatMap(name -> Block.ofHead(name).stream()).collect(Collectors.toSet());
             Map<Block, String> present = new HashMap<>();
@@ -105,6 +105,9 @@ final class FoundSegments {
                 .toList();
         for (CompletableFuture<Optional<List<Chunk>>> read : reads) {
             for (Chunk segment : Futures.await(read).orElse(List.of())) {
+                if (!seen.containsKey(segment.file().name())) {
+                    raise(reached, segment);
+                }
                 seen.merge(
                         segment.file().name(), new Seen(segment, now), (first, again) -> new Seen(first.segment, now));
             }
@@ -118,20 +121,50 @@ final class FoundSegments {
         return seen.values().stream().map(Seen::segment).toList();
     }
 
-    /** About how many positions these lanes show beyond the last that any chunk has. */
-    private static long beyond(List<Chunk> chunks, Source log, IntStream lanes) {
-        long[] reached = log.lanes().start().toArray();
-        for (Chunk chunk : chunks) {
-            if (chunk.schema().source().equals(log.name())) {
-                for (LaneRange range : chunk.ranges()) {
-                    if (range.lane() < reached.length) {
-                        reached[range.lane()] = Math.max(reached[range.lane()], range.to());
-                    }
-                }
+    private boolean isWorthListing(Table table, List<Chunk> others) {
+        long least = 1;
+        if (listedAtNanos != null) {
+            long since = System.nanoTime() - listedAtNanos;
+            if (since < LIST_AT_MOST_EVERY.toNanos()) {
+                return false;
             }
+            least = foundNoHead && since < QUIET_FOR.toNanos() ? ALWAYS_WORTH_A_LISTING : WORTH_A_LISTING;
         }
-        return lanes.mapToLong(lane ->
-                        Math.max(0, Math.min(WORTH_A_LISTING, log.lanes().end().get(lane) - reached[lane])))
+        if (beyond(reached, table) < least) {
+            return false;
+        }
+        Map<String, long[]> byAny = new HashMap<>();
+        reached.forEach((log, positions) -> byAny.put(log, positions.clone()));
+        others.forEach(chunk -> raise(byAny, chunk));
+        return beyond(byAny, table) >= least;
+    }
+
+    private static void raise(Map<String, long[]> reached, Chunk chunk) {
+        long[] positions = reached.getOrDefault(chunk.schema().source(), new long[0]);
+        for (LaneRange range : chunk.ranges()) {
+            if (range.lane() >= positions.length) {
+                positions = Arrays.copyOf(positions, 2 * range.lane() + 1);
+            }
+            positions[range.lane()] = Math.max(positions[range.lane()], range.to());
+        }
+        reached.put(chunk.schema().source(), positions);
+    }
+
+    private static long beyond(Map<String, long[]> reached, Table table) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .mapToLong(log ->
+                        beyond(reached, log, IntStream.range(0, log.lanes().count())))
+                .sum();
+    }
+
+    /** How many positions these lanes show beyond those reached, as far as that matters. */
+    private static long beyond(Map<String, long[]> reached, Source log, IntStream lanes) {
+        long[] positions = reached.getOrDefault(log.name(), new long[0]);
+        return lanes.mapToLong(lane -> LaneRange.shownBy(log, lane)
+                        .onFrom(lane < positions.length ? positions[lane] : 0)
+                        .length())
+                .map(length -> Math.max(0, Math.min(ALWAYS_WORTH_A_LISTING, length)))
                 .sum();
     }
 }

@@ -20,8 +20,13 @@ final class Head {
     static void write(CacheDirectory directory, String name, List<Chunk> segments) {
         List<ChunkSchema> schemas =
                 segments.stream().map(Chunk::schema).distinct().toList();
-        long[] reached =
-                new long[1 + segments.stream().flatMapToInt(Chunk::lanes).max().orElse(0)];
+        int lanes = 0;
+        for (Chunk segment : segments) {
+            for (LaneRange range : segment.ranges()) {
+                lanes = Math.max(lanes, range.lane() + 1);
+            }
+        }
+        long[] reached = new long[lanes];
         ByteWriter out = new ByteWriter().number(FORMAT).text(name).number(reached.length);
         out.list(schemas, CacheCodec::writeSchema).list(segments, (same, segment) -> {
             CacheCodec.writeFile(out, segment.file());

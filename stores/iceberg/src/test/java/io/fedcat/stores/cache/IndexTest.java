@@ -3,10 +3,10 @@ package io.fedcat.stores.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.CatalogId;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Source;
@@ -37,7 +37,8 @@ class IndexTest {
         Source home = new Source(
                 "files", SourceKind.FILES, dir.toString(), 0, List.of(new Field(1, "1", 1, false)), FileBounds.NONE);
         Schema schema = new Schema(1, List.of(new Column(1, "id", ColumnType.parse("long"), true)));
-        directory = stores.files(new Table(TableName.parse("t.large"), 1, 1, schema, List.of(home), new CatalogId(1)), home)
+        directory = stores.files(
+                        new Table(TableName.parse("t.large"), 1, 1, schema, List.of(home), new CatalogId(1)), home)
                 .cache();
     }
 
