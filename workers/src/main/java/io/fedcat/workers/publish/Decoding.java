@@ -28,8 +28,8 @@ final class Decoding {
     /** About ten milliseconds of work. */
     private static final long POSITIONS_PER_TASK = 8_192;
 
-    /** A log that is slow to give its records, or a process that is starved, must not hide them. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    /** A log that is slow to give its records must not hide them. It is long, since whatever is left out every reader decodes. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final long beganAtNanos = System.nanoTime();
     private final Function<LaneRange, BatchReader> read;

@@ -14,10 +14,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.LogTail;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.cache.TableCache;
-import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
@@ -38,10 +36,16 @@ final class Publishing implements AutoCloseable {
     /** A block stays busy for so long after its last large round, and the log is checked as a whole this often meanwhile. */
     private static final Duration BUSY_FOR = Duration.ofSeconds(2);
 
-    /** A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for seconds. */
-    private static final long MOST_DECODED = 4_000_000;
+    private static final Duration CHECK_WHILE_BEHIND_EVERY = Duration.ofSeconds(10);
 
-    private static final long MOST_BYTES = 128 << 20;
+    /**
+     * A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for long. A smaller one
+     * is not, since every reader would decode it, on the cores that the publisher needs to catch up.
+     */
+    private static final long MOST_DECODED = 16_000_000;
+
+    /** Fewer are not worth a fetch of their own. */
+    private static final long POSITIONS_PER_FETCH = 16_384;
 
     enum Result {
         PUBLISHED,
@@ -59,6 +63,7 @@ final class Publishing implements AutoCloseable {
     private boolean joined;
     private boolean busy;
     private boolean behind;
+    private int fetches = 1;
     private long largeAtNanos;
     private long checkedAtNanos;
 
@@ -95,7 +100,7 @@ final class Publishing implements AutoCloseable {
         return busy;
     }
 
-    /** Whether the last round took about as much as fits in memory, so that more is probably waiting. */
+    /** Whether the last round left records for the next. */
     boolean isBehind() {
         return behind;
     }
@@ -126,7 +131,7 @@ final class Publishing implements AutoCloseable {
         }
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
-        if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
+        if (busy && now - checkedAtNanos < (behind ? CHECK_WHILE_BEHIND_EVERY : BUSY_FOR).toNanos()) {
             return publishWithSegments(table) ? Result.PUBLISHED : Result.REFUSED;
         }
         checkedAtNanos = now;
@@ -139,6 +144,7 @@ final class Publishing implements AutoCloseable {
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
+        fetches = records > POSITIONS_PER_FETCH * NewRecords.MOST_FETCHES ? NewRecords.MOST_FETCHES : fetches;
         boolean saved = busy ? publishWithSegments(table) : ranges.isEmpty() || commit(table, ranges, ends.identity());
         int added = ends.end().size() - lanes;
         if (added == 0) {
@@ -176,23 +182,23 @@ final class Publishing implements AutoCloseable {
     private boolean publishWithSegments(Table table) {
         Source log = table.source(source);
         onBusyRound.accept(log);
-        LogTail tail;
-        Runnable onPublished = () -> {};
-        try (BatchMemory records = BatchMemory.takeShare(MOST_BYTES)) {
-            tail = context.stores()
-                    .log(table, log)
-                    .tail(log.lanes(), block.lanes().boxed().toList(), records.bytes());
-            behind = false;
-            if (positions(tail.grown()) > 0) {
-                Segments.Round round = segments.write(table, block, tail, BatchMemory.takeShare(records.bytes()));
-                onPublished = round.onPublished();
-                behind = round.bytes() >= records.bytes() / 3;
-            }
+        NewRecords records = NewRecords.of(context.stores().log(table, log), table, block, fetches, Segments.THREADS);
+        behind = records.isCutShort();
+        if (behind) {
+            fetches = NewRecords.MOST_FETCHES;
+        } else if (records.positions() < POSITIONS_PER_FETCH * (fetches - 1)) {
+            fetches--;
         }
-        if (context.segmenting().writes(positions(tail.grown()))) {
+        Runnable onPublished = () -> {};
+        if (records.positions() > 0) {
+            onPublished = segments.write(table, block, records);
+        } else {
+            records.close();
+        }
+        if (behind || context.segmenting().writes(records.positions())) {
             largeAtNanos = System.nanoTime();
         }
-        boolean saved = tail.grown().isEmpty() || commit(table, tail.grown(), tail.identity());
+        boolean saved = records.grown().isEmpty() || commit(table, records.grown(), records.identity());
         if (saved) {
             onPublished.run();
         }

@@ -1,14 +1,8 @@
 package io.fedcat.workers.publish;
 
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.LogTail;
 import io.fedcat.stores.cache.Block;
-import io.fedcat.stores.cache.DecodedRange;
 import io.fedcat.stores.cache.SegmentWriter;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,23 +23,20 @@ import org.slf4j.LoggerFactory;
 final class Segments {
     private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
 
-    private static final Executor WRITERS = Executors.newCachedThreadPool(task -> {
+    static final Executor THREADS = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "fedcat-segment-writer");
         thread.setDaemon(true);
         return thread;
     });
 
     /** How long a publish waits for the file store. Without its segment, every reader decodes the records. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** Columns take more room than Avro does. */
-    private static final int MOST_GROWTH = 3;
+    /** Busy cores are no reason to give up, since that would only give them more work. But opening a store may hang. */
+    private static final Duration PATIENCE_FOR_ENCODING = Duration.ofSeconds(6);
 
     private static final Duration FIRST_REST = Duration.ofMillis(250);
     private static final Duration LONGEST_REST = Duration.ofSeconds(10);
-
-    /** @param bytes of the heap that the decoded rows took */
-    record Round(long bytes, Runnable onPublished) {}
 
     private final WorkerContext context;
     private final SegmentWriter writer;
@@ -58,7 +49,7 @@ final class Segments {
 
     Segments(WorkerContext context) {
         this.context = context;
-        this.writer = new SegmentWriter(context.stores(), WRITERS);
+        this.writer = new SegmentWriter(context.stores(), THREADS);
     }
 
     /** A store that keeps failing is tried less and less often, so that it delays few publishes. */
@@ -66,40 +57,36 @@ final class Segments {
         return writing.isDone() && System.nanoTime() - failedAtNanos >= rest.toNanos();
     }
 
-    /** @param memory for the decoded rows. It is given back once they are written, however late. */
-    Round write(Table table, Block block, LogTail tail, BatchMemory memory) {
-        String source = block.source();
-        boolean begun = false;
+    /**
+     * @param records are closed once they are written, however late
+     * @return what to run once they are published
+     */
+    Runnable write(Table table, Block block, NewRecords records) {
+        CompletableFuture<Boolean> encoded = new CompletableFuture<>();
+        CompletableFuture<SegmentWriter.Written> files = CompletableFuture.supplyAsync(
+                () -> {
+                    try (records) {
+                        return writer.write(
+                                table, block, records.grown(), records.decoded(), () -> encoded.complete(true));
+                    } finally {
+                        encoded.complete(false);
+                    }
+                },
+                THREADS);
+        writing = files;
         try {
-            List<DecodedRange> decoded =
-                    Decoding.of(tail, Projection.all(table, table.source(source)), MOST_GROWTH * memory.bytes());
-            long bytes = decoded.stream()
-                    .flatMap(range -> range.batches().stream())
-                    .mapToLong(Batch::heapBytes)
-                    .sum();
-            memory.resize(bytes);
-            CompletableFuture<SegmentWriter.Written> files = CompletableFuture.supplyAsync(
-                    () -> {
-                        try (memory) {
-                            return writer.write(table, block, tail.grown(), decoded);
-                        }
-                    },
-                    WRITERS);
-            begun = true;
-            writing = files;
+            encoded.get(PATIENCE_FOR_ENCODING.toNanos(), TimeUnit.NANOSECONDS);
             SegmentWriter.Written written = files.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
             rest = Duration.ZERO;
-            return new Round(bytes, () -> writer.published(written));
-        } catch (StoreException | ExecutionException | TimeoutException e) {
-            noteFailure(source, e instanceof ExecutionException ? String.valueOf(e.getCause()) : e.toString());
+            return () -> writer.published(written);
+        } catch (ExecutionException e) {
+            noteFailure(block.source(), String.valueOf(e.getCause()));
+        } catch (TimeoutException e) {
+            noteFailure(block.source(), "the file store is slow");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        } finally {
-            if (!begun) {
-                memory.close();
-            }
         }
-        return new Round(0, () -> {});
+        return () -> {};
     }
 
     private void noteFailure(String source, String why) {

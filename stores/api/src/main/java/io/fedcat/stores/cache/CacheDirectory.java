@@ -40,6 +40,9 @@ public interface CacheDirectory {
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read);
 
+    /** As {@link #write}, for rows that are in the heap. {@code onEncoded} runs when nothing is left but to wait for the store. */
+    CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded);
+
     /**
      * Writes one durable file with all the rows of some others, in their order.
      *

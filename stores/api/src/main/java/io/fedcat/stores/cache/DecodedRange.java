@@ -12,7 +12,7 @@ public record DecodedRange(LaneRange range, List<Batch> batches) {
         batches = List.copyOf(batches);
     }
 
-    BatchReader reader() {
+    public BatchReader reader() {
         return new ArrayDeque<>(batches)::poll;
     }
 }

@@ -10,11 +10,9 @@ import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,16 +52,32 @@ public final class SegmentWriter {
      * @param table the cut whose ends the ranges extend
      * @param grown the ranges that will be published, exactly
      * @param decoded any of their positions. The others stay gaps, for a renderer to fill.
+     * @param onEncoded runs when nothing is left but to wait for the store
      */
-    public Written write(Table table, Block block, List<LaneRange> grown, List<DecodedRange> decoded) {
+    public Written write(
+            Table table, Block block, List<LaneRange> grown, List<DecodedRange> decoded, Runnable onEncoded) {
         long began = System.nanoTime();
         Source log = table.source(block.source());
         Source home = TableCache.requireHome(table);
         CacheDirectory directory = stores.files(table, home).cache();
         ChunkSchema schema = ChunkSchema.of(table, log, home);
-        List<CompletableFuture<Chunk>> segments = inSegments(decoded).stream()
-                .map(rows -> CompletableFuture.supplyAsync(() -> write(directory, table, home, schema, rows), threads))
+        Projection columns = Projection.all(table, home);
+        List<List<DecodedRange>> divided = inSegments(decoded);
+        AtomicInteger unencoded = new AtomicInteger(divided.size() + 1);
+        Runnable countDown = () -> {
+            if (unencoded.decrementAndGet() == 0) {
+                onEncoded.run();
+            }
+        };
+        List<CompletableFuture<Chunk>> segments = divided.stream()
+                .map(rows -> CompletableFuture.supplyAsync(
+                        () -> new Chunk(
+                                directory.writeSegment(table.changedAt(), columns, rows, countDown),
+                                schema,
+                                rows.stream().map(DecodedRange::range).toList()),
+                        threads))
                 .toList();
+        countDown.run();
         List<Recent> listed = new ArrayList<>(stillListed(directory, began));
         segments.forEach(segment -> listed.add(new Recent(Futures.await(segment), began)));
         // It comes last, since a reader that has found it takes its segments for durable.
@@ -89,20 +103,6 @@ public final class SegmentWriter {
                 .filter(recent -> now - recent.atNanos < LISTED_FOR.toNanos())
                 .toList();
         return young.isEmpty() || directory.hasFile(young.get(0).segment.file().name()) ? young : List.of();
-    }
-
-    private static Chunk write(
-            CacheDirectory directory, Table table, Source home, ChunkSchema schema, List<DecodedRange> rows) {
-        Map<LaneRange, DecodedRange> byRange =
-                rows.stream().collect(Collectors.toMap(DecodedRange::range, each -> each));
-        List<LaneRange> ranges = rows.stream().map(DecodedRange::range).toList();
-        CachedFile file = directory.write(
-                table.changedAt(),
-                Projection.all(table, home),
-                List.of(),
-                ranges,
-                range -> Objects.requireNonNull(byRange.get(range)).reader());
-        return new Chunk(file, schema, ranges);
     }
 
     /** Of about one size, and each a good row group. */

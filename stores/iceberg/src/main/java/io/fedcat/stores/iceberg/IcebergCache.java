@@ -7,6 +7,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.DecodedRange;
 import io.fedcat.stores.cache.Futures;
 import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Slices;
@@ -122,6 +123,15 @@ final class IcebergCache implements CacheDirectory {
             addFresh.accept(draft);
             return cached(draft.save(), columns);
         }
+    }
+
+    @Override
+    public CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded) {
+        return write(version, columns, List.of(), draft -> {
+            rows.forEach(some -> draft.addAll(FileField.withPlace(some.range().lane(), some.reader())));
+            draft.finish();
+            onEncoded.run();
+        });
     }
 
     @Override

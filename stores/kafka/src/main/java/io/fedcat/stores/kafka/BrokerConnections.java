@@ -53,7 +53,7 @@ final class BrokerConnections implements AutoCloseable {
     /** Twice a producer's usual batch. A broker sends a larger one only if it comes first in the response. */
     private static final int ONE_BATCH_BYTES = 32 << 10;
 
-    private static final int MAX_RESPONSE_BYTES = 32 << 20;
+    static final int MAX_RESPONSE_BYTES = 32 << 20;
     private static final int TIMEOUT_MS = 10_000;
     private static final int BACKOFF_MS = 50;
     private static final long IDLE_MS = 300_000;
@@ -171,10 +171,16 @@ final class BrokerConnections implements AutoCloseable {
                             leader.epoch));
         });
         Map<Integer, Batch> batches = new HashMap<>();
-        while (!wanted.isEmpty()) {
+        // A broker gives only the first partition a batch that is larger than was asked for, so each round asks for
+        // more.
+        for (int bytes = ONE_BATCH_BYTES; !wanted.isEmpty(); bytes = Math.min(FETCH_BYTES, 2 * bytes)) {
             int asked = wanted.size();
+            int each = bytes;
             Map<TopicPartition, FetchRequest.PartitionData> request = new HashMap<>();
-            wanted.forEach((lane, data) -> request.put(partitions.get(lane), data));
+            wanted.forEach((lane, data) -> request.put(
+                    partitions.get(lane),
+                    new FetchRequest.PartitionData(
+                            data.topicId, data.fetchOffset, data.logStartOffset, each, data.currentLeaderEpoch)));
             for (FetchResponseData.PartitionData found : fetch(node, request)) {
                 Errors error = Errors.forCode(found.errorCode());
                 if (error == Errors.OFFSET_OUT_OF_RANGE) {

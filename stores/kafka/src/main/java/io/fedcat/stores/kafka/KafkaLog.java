@@ -253,6 +253,7 @@ final class KafkaLog implements LogStore {
                 Stream.concat(tail.grown().keySet().stream(), others.stream())
                         .sorted(Comparator.comparingInt(LaneRange::lane))
                         .toList(),
+                tail.isCutShort(),
                 columns -> readerOf(tail.grown(), columns, prefetch(others, columns)));
     }
 

@@ -37,8 +37,20 @@ final class TailFetch {
     private final TopicChecks checks;
     private volatile @Nullable Known known;
 
-    /** @param unsettled the lanes about which it says nothing */
-    record Tail(String identity, Map<LaneRange, FetchedLane> grown, List<Integer> unsettled) {}
+    /**
+     * @param unsettled the lanes about which it says nothing
+     * @param ends by lane, of those that have grown, as they were before the fetch
+     */
+    record Tail(String identity, Map<LaneRange, FetchedLane> grown, List<Integer> unsettled, Map<Integer, Long> ends) {
+        boolean isCutShort() {
+            Map<Integer, Long> unreached = new HashMap<>(ends);
+            unsettled.forEach(unreached::remove);
+            grown.keySet()
+                    .forEach(range ->
+                            unreached.computeIfPresent(range.lane(), (lane, end) -> range.to() < end ? end : null));
+            return !unreached.isEmpty();
+        }
+    }
 
     private record Known(TopicDescription description, LaneVector starts, long readAtNanos) {}
 
@@ -57,11 +69,13 @@ final class TailFetch {
     Optional<Tail> fetch(LaneBounds published, List<Integer> lanes, long mostBytes) {
         try {
             Known now = recent();
-            Tail tail = new Tail(topic.identityOf(now.description()), new HashMap<>(), new ArrayList<>());
-            Map<Node, List<Lane>> grown = grownOf(now, published, lanes, tail.unsettled());
+            Tail tail =
+                    new Tail(topic.identityOf(now.description()), new HashMap<>(), new ArrayList<>(), new HashMap<>());
+            Map<Node, List<Lane>> grown = grownOf(now, published, lanes, tail);
             long bytes = Math.min(
                     mostBytes, ExpansionLimit.of(topic.clients().settings()).bytes());
-            grown.forEach((node, some) -> fetch(node, some, bytes / grown.size(), tail));
+            grown.forEach((node, some) ->
+                    fetch(node, some, Math.min(bytes / grown.size(), BrokerConnections.MAX_RESPONSE_BYTES), tail));
             if (!tail.unsettled().isEmpty()) {
                 known = null;
             }
@@ -87,8 +101,7 @@ final class TailFetch {
         return last;
     }
 
-    private Map<Node, List<Lane>> grownOf(
-            Known now, LaneBounds published, List<Integer> lanes, List<Integer> unsettled) {
+    private Map<Node, List<Lane>> grownOf(Known now, LaneBounds published, List<Integer> lanes, Tail tail) {
         Map<Integer, ListOffsetsResultInfo> latest = topic.latest(
                 lanes.stream().filter(lane -> lane < now.starts().size()).toList());
         Map<Node, List<Lane>> grown = new HashMap<>();
@@ -100,11 +113,12 @@ final class TailFetch {
                 continue;
             }
             if (end == null || now.starts().get(lane) > shown.from() || (shown.revision() == 0 && shown.to() > 0)) {
-                unsettled.add(lane);
+                tail.unsettled().add(lane);
                 continue;
             }
             checks.requireSameEpochs(now.description(), shown, end);
             if (end.offset() > shown.to()) {
+                tail.ends().put(lane, end.offset());
                 Leader leader = checks.leader(now.description(), lane, end.leaderEpoch());
                 grown.computeIfAbsent(leader.node(), node -> new ArrayList<>()).add(new Lane(shown, leader));
             }

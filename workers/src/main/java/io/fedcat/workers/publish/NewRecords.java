@@ -1,0 +1,101 @@
+package io.fedcat.workers.publish;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.LogTail;
+import io.fedcat.stores.cache.Block;
+import io.fedcat.stores.cache.DecodedRange;
+import io.fedcat.stores.cache.Futures;
+import io.fedcat.stores.cache.Slices;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.Projection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some lanes of a log hold beyond their published ends, as far as it fits in memory, and decoded. Close it to give that memory back.
+ *
+ * @param grown the ranges to publish
+ * @param decoded their rows, as far as they could be decoded
+ * @param isCutShort whether the log has more
+ */
+record NewRecords(
+        @Nullable String identity,
+        List<LaneRange> grown,
+        List<DecodedRange> decoded,
+        boolean isCutShort,
+        List<BatchMemory> memory)
+        implements AutoCloseable {
+    /** One fetch takes so much. A backlog is fetched by several at once, each for some of the lanes. */
+    private static final long BYTES_PER_FETCH = 32 << 20;
+
+    static final int MOST_FETCHES = 4;
+
+    /** Columns take more room than Avro does. */
+    private static final int MOST_GROWTH = 4;
+
+    static NewRecords of(LogStore store, Table table, Block block, int fetches, Executor threads) {
+        List<Integer> lanes = block.lanes().boxed().toList();
+        List<List<Integer>> groups = Slices.of(lanes, lane -> 1, (lanes.size() - 1) / fetches + 1);
+        List<BatchMemory> memory = groups.stream()
+                .map(group -> BatchMemory.takeShare(BYTES_PER_FETCH))
+                .toList();
+        try {
+            List<CompletableFuture<NewRecords>> started = IntStream.range(0, groups.size())
+                    .mapToObj(i -> CompletableFuture.supplyAsync(
+                            () -> of(store, table, table.source(block.source()), groups.get(i), memory.get(i)),
+                            i < groups.size() - 1 ? threads : Runnable::run))
+                    .toList();
+            // All end before their memory is given back.
+            CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                    .exceptionally(failure -> null)
+                    .join();
+            List<NewRecords> parts = started.stream().map(Futures::await).toList();
+            if (parts.stream().anyMatch(part -> !Objects.equals(part.identity, parts.get(0).identity))) {
+                throw new StoreException(
+                        "expected one log behind '%s'; found that it was replaced".formatted(block.source()));
+            }
+            return new NewRecords(
+                    parts.get(0).identity,
+                    parts.stream().flatMap(part -> part.grown.stream()).toList(),
+                    parts.stream().flatMap(part -> part.decoded.stream()).toList(),
+                    parts.stream().anyMatch(NewRecords::isCutShort),
+                    memory);
+        } catch (RuntimeException e) {
+            memory.forEach(BatchMemory::close);
+            throw e;
+        }
+    }
+
+    long positions() {
+        return grown.stream().mapToLong(LaneRange::length).sum();
+    }
+
+    @Override
+    public void close() {
+        memory.forEach(BatchMemory::close);
+    }
+
+    private static NewRecords of(LogStore store, Table table, Source log, List<Integer> lanes, BatchMemory memory) {
+        LogTail tail = store.tail(log.lanes(), lanes, memory.bytes());
+        List<DecodedRange> decoded;
+        try {
+            decoded = Decoding.of(tail, Projection.all(table, log), MOST_GROWTH * memory.bytes());
+        } catch (StoreException forReadersAndTheRendererToReport) {
+            decoded = List.of();
+        }
+        memory.resize(decoded.stream()
+                .flatMap(range -> range.batches().stream())
+                .mapToLong(Batch::heapBytes)
+                .sum());
+        return new NewRecords(tail.identity(), tail.grown(), decoded, tail.isCutShort(), List.of());
+    }
+}
