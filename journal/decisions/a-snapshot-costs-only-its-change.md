@@ -42,3 +42,28 @@ The front now takes a named pin every tenth of the retention, for all its tables
 
 A snapshot with dead rows has format 3. Its manifest of deletes has the fixed sequence number 2^52, since engines ignore a delete that is numbered below its file, and PyIceberg remembers a list's entries by their paths.
 Only masks that have changed are written again. A delete extends a snapshot like any other change, while an edit that adds rows makes callers wait for a search, because a cut does not tell its manifest from a hand-off's.
+
+## Measured
+
+The runs are of `bench-queries tidewater` on a VM of 32 cores with MinIO, for 25 s after 40 s of warm-up, each **once**. A temporary patch timed the steps of each snapshot. No answer was stale or wrong.
+
+| At 100,000 events a second, with the row store's full load and no SQL | Median, ms | p90, ms |
+|---|--:|--:|
+| `loadTable`, whose p95 was 24 and p99 37 | 2 | |
+| Finding a publish's segments | 8 | 11 |
+| Rendering 5,000 inserted rows | 21 | 26 |
+| Copying the files of 100 corrected rows | 22 | 27 |
+| Encoding manifest, list and metadata | 2 | 3 |
+| The round of uploads | 7 to 9 | 10 to 13 |
+| A search, in the background | 63 | 101 |
+
+So the row store decides the p99. Its 16 reads and 16 questions about corrections share 16 connections. One statement for all lanes is the next thing to try.
+
+At 400,000 events a second the same build collapsed in three runs, with a p99 of 3 s in the only one that finished. The publisher was publishing its backlog without segments, so every reader decoded it.
+
+| The file store has | First search | A version, processor time | A search after a fold |
+|---|--:|--:|--:|
+| 1,000 files | 124 ms | 1.1 to 2.2 ms | 10 to 12 ms |
+| 200,000 files, in 100 manifests | 259 ms | 1.3 to 1.5 ms | 6 to 11 ms |
+
+Those are of the local disk, with empty data files and so without the check of footers.
