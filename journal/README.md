@@ -351,6 +351,7 @@ any kind. All were fixed, except for the README's [known issues](../docs/known-i
 ## Decisions and measurements
 
 - [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md)
+- [A cut names its dead origins](decisions/dead-origins.md)
 - [The check of the promises misjudged two runs](the-check-of-the-promises-misjudged-two-runs.md)
 - [What a key that may only read can still do](hostile-readers.md)
 - [A leader that goes wrong serves until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md)

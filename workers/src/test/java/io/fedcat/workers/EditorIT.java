@@ -18,6 +18,7 @@ import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -30,9 +31,12 @@ import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.event.Listener;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.NoticedChanges;
+import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -119,6 +123,28 @@ class EditorIT extends OnOneTable {
     }
 
     @Test
+    void aStreamOfEditsDoesNotStarveACorrector() {
+        List<Long> edited = new ArrayList<>();
+        Listener editingWheneverItCan = event -> {
+            if (event.step() == Step.STAGED
+                    && new TableClient(shipments.context("editor"))
+                            .claims(FILES, ClaimKind.EDIT)
+                            .isEmpty()) {
+                assertThat(edited).hasSizeLessThan(5);
+                Correction deletion = deletion(edited.size());
+                new TableCorrector(shipments.context("editor"), null).apply(List.of(deletion));
+                shipments.expectApplied(deletion);
+                edited.add(event.token());
+            }
+        };
+
+        assertThat(shipments.correct(setStatus(101, "at last"), editingWheneverItCan))
+                .isTrue();
+        assertThat(edited).hasSize(1);
+        assertSound();
+    }
+
+    @Test
     void deletedRecordsStayDeletedWhenTheirLogReturnsUnderAnotherName() {
         correct(List.of(deletion(250)));
         Source log = shipments.table().source(LOG);
@@ -162,7 +188,7 @@ class EditorIT extends OnOneTable {
     }
 
     @Test
-    void onlyAFileThatMayHaveADeadRowIsKeptFromAnEnginesOwnReader() {
+    void aMaskNamesTheDeadRowsOfItsFile() {
         shipments.handOff(100);
         correct(List.of(deletion(7)));
         TableScan scan = TableScan.of(shipments.table());
@@ -171,7 +197,7 @@ class EditorIT extends OnOneTable {
             List<Split> splits =
                     files.map(split -> Wire.decodeSplit(Wire.encode(split))).toList();
             assertThat(splits)
-                    .extracting(split -> scan.fileOf(shipments.stores(), split).isPresent())
+                    .extracting(split -> scan.mask(shipments.stores(), split).isEmpty())
                     .containsExactly(false, true);
             List<Row> stored =
                     scan.stored(shipments.stores(), splits.get(0)).rows().toList();

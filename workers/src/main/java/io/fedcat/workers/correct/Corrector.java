@@ -55,7 +55,8 @@ public final class Corrector {
     BitSet apply(List<Correction> corrections, Function<BitSet, List<Change>> alongside) {
         Limits.atMost("corrections in a batch", corrections.size(), MAX_CORRECTIONS);
         BitSet missed = new BitSet();
-        try (MoverHold hold = new MoverHold(context, source)) {
+        try (MoverHold hold = new MoverHold(context, source);
+                EditorHold editors = new EditorHold(context)) {
             RowWriter.untilSaved(context, () -> {
                 KeySearch search = search(corrections);
                 if (search.lanes().isEmpty()) {
@@ -73,7 +74,11 @@ public final class Corrector {
                     refusal = attempt.commit(missed, alongside);
                 }
                 if (refusal.filter(Corrector::isForAMover).isPresent()) {
+                    // The edit claim is always taken last, so that two correctors cannot wait for each other.
+                    editors.close();
                     hold.take(attempt.lanes());
+                } else if (refusal.filter(EditorHold::isForAnEditor).isPresent()) {
+                    editors.take(search.table());
                 }
                 return refusal;
             });

@@ -135,19 +135,6 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return splits;
     }
 
-    /**
-     * The file that has a split's rows, if an engine may decode it by itself, which is many times as fast as {@link #batches}.
-     * Every engine asks here. It is empty for a file with dead rows. A cached file is named as one of the table's own file store, and may have rows that the split does
-     * not want.
-     */
-    public Optional<Split.OfFile> fileOf(Stores stores, Split split) {
-        return fileToMask(split)
-                .filter(file -> !hasDead()
-                        || maskIfKnown(stores, split)
-                                .filter(RoaringBitmap::isEmpty)
-                                .isPresent());
-    }
-
     /** The {@link #mask}. It is empty if a cached file is gone or damaged, and its split must be read through {@link #batches}. */
     public Optional<RoaringBitmap> maskIfKnown(Stores stores, Split split) {
         if (!(split instanceof Split.OfCache) || !hasDead()) {
@@ -160,7 +147,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         }
     }
 
-    /** As {@link #fileOf}, but also if the file has dead rows. It is for an engine that applies their {@link #mask} by itself. */
+    /**
+     * The file that has a split's rows, for an engine that decodes it by itself, which is many times as fast as {@link #batches}. The engine
+     * must apply its {@link #mask}. A cached file is named as one of the table's own file store, and may have rows that the split does not want.
+     */
     public Optional<Split.OfFile> fileToMask(Split split) {
         if (split instanceof Split.OfCache cached) {
             return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
@@ -175,13 +165,14 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
                 : OptionalLong.empty();
     }
 
-    /** As {@link #fileOf}, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */
-    public Optional<Split.OfFile> wholeFileOf(Stores stores, Split split) {
-        return fileOf(stores, split)
-                .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)));
+    /** That file with its mask, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */
+    public Optional<MaskedFile> wholeFileOf(Stores stores, Split split) {
+        return fileToMask(split)
+                .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)))
+                .flatMap(file -> maskIfKnown(stores, split).map(dead -> new MaskedFile(file, dead)));
     }
 
-    /** The rows of a split. Whatever an engine does not decode {@linkplain #fileOf by itself} comes through here. */
+    /** The rows of a split. Whatever an engine does not decode {@linkplain #fileToMask by itself} comes through here. */
     public BatchReader batches(Stores stores, Split split) {
         boolean isOwn = !table.source(split.source()).showsAttachedTable();
         DeadSet dead = isOwn ? stores.deadRows().of(table) : DeadSet.NONE;

@@ -17,11 +17,14 @@ import io.fedcat.stores.row.Values;
 import io.fedcat.workers.Running;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.render.Renderer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -130,6 +133,34 @@ class AgreementLongIT {
                     .as("%s", engine)
                     .containsExactly(List.of("297"));
             assertThat(engine.queryAt(before, totals)).as("%s", engine).containsExactly(List.of("300", "300"));
+        }
+    }
+
+    @Test
+    void theRightRowsAreLeftOutOfAFileWhoseRowGroupsAreSkipped(Engines engines) {
+        LiveTable table = engines.create("t.grouped", List.of("id long", "n long"));
+        List<Correction> deletions = new ArrayList<>();
+        RowChanges.Builder rows =
+                new RowChanges.Builder(table.cut().table(), table.cut().version());
+        long sum = 0;
+        for (long id = 0; id < 400_000; id++) {
+            rows.add(List.of(id, id));
+            if (id % 97 == 0 || (id >= 310_000 && id < 330_000)) {
+                deletions.add(Correction.deletion(Map.of("id", id)));
+            } else if (id >= 300_000) {
+                sum += id;
+            }
+        }
+        new Editor(table.context()).apply(rows::build);
+        new TableCorrector(table.context(), null).apply(deletions);
+
+        for (Engine engine : engines.all()) {
+            assertThat(engine.query("SELECT sum(n) FROM [t.grouped] WHERE id >= 300000"))
+                    .as("%s", engine)
+                    .containsExactly(List.of(Long.toString(sum)));
+            assertThat(engine.query("SELECT count(*) FROM [t.grouped]"))
+                    .as("%s", engine)
+                    .containsExactly(List.of(Integer.toString(400_000 - deletions.size())));
         }
     }
 

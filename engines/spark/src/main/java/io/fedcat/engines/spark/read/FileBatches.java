@@ -1,5 +1,6 @@
 package io.fedcat.engines.spark.read;
 
+import io.fedcat.engines.splits.MaskedFile;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
@@ -11,9 +12,13 @@ import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.fs.FileStatus;
@@ -49,17 +54,24 @@ final class FileBatches implements Batches {
 
     private final List<Column> columns;
     private final FileBytes bytes;
+    private final MaskedFile file;
+
+    /** The numbers in the file of the rows that have yet to be decoded, one range for each row group. */
+    private final Deque<Footer.Rows> unread = new ArrayDeque<>();
+
     private final Map<Column, Conversion> conversions = new HashMap<>();
     private final VectorizedParquetRecordReader decoder =
             new VectorizedParquetRecordReader(null, AS_WRITTEN, "UTC", AS_WRITTEN, "UTC", false, ROWS);
 
-    private FileBatches(List<Column> columns, FileBytes bytes) {
+    private FileBatches(List<Column> columns, FileBytes bytes, MaskedFile file) {
+        this.file = file;
         this.columns = columns;
         this.bytes = bytes;
     }
 
-    static FileBatches open(Stores stores, TableScan scan, Split.OfFile split, Task.Slice slice) throws IOException {
-        FileBatches batches = new FileBatches(scan.columns(), scan.open(stores, split));
+    static FileBatches open(Stores stores, TableScan scan, MaskedFile file, Task.Slice slice) throws IOException {
+        Split.OfFile split = file.split();
+        FileBatches batches = new FileBatches(scan.columns(), scan.open(stores, split), file);
         try {
             batches.start(scan, split, slice);
             return batches;
@@ -84,7 +96,24 @@ final class FileBatches implements Batches {
                     : converted(decoded.column(i), decoded.numRows(), conversion, type);
             vectors[i] = storedAs(type).equals(SparkTypes.of(type)) ? stored : asText(stored, decoded.numRows(), type);
         }
-        return new ColumnarBatch(vectors, decoded.numRows());
+        Optional<int[]> live = liveAmongNext(decoded.numRows());
+        live.ifPresent(places -> Arrays.setAll(vectors, i -> new SomeRows(vectors[i], places)));
+        return new ColumnarBatch(vectors, live.map(places -> places.length).orElse(decoded.numRows()));
+    }
+
+    private Optional<int[]> liveAmongNext(int count) {
+        if (file.dead().isEmpty()) {
+            return Optional.empty();
+        }
+        Footer.Rows group = unread.remove();
+        if (count > group.count()) {
+            throw new IllegalStateException(
+                    "expected Spark to decode one row group at a time; found a batch that spans two");
+        }
+        if (count < group.count()) {
+            unread.addFirst(new Footer.Rows(group.first() + count, group.count() - count));
+        }
+        return file.liveAmong(group.first(), count);
     }
 
     @Override
@@ -95,9 +124,10 @@ final class FileBatches implements Batches {
     }
 
     private void start(TableScan scan, Split.OfFile split, Task.Slice slice) throws IOException {
-        ParquetBytes file = new ParquetBytes(bytes, split.file().path());
-        Footer whole = Footer.read(file, scan, split);
+        ParquetBytes input = new ParquetBytes(bytes, split.file().path());
+        Footer whole = Footer.read(input, scan, split);
         ParquetMetadata footer = whole.of(slice);
+        unread.addAll(whole.rowsOf(footer));
         JobConf settings = settings(scan, split, whole);
         try {
             decoder.initialize(
@@ -105,7 +135,7 @@ final class FileBatches implements Batches {
                     new TaskAttemptContextImpl(settings, new TaskAttemptID()),
                     Option.apply(HadoopInputFile.fromStatus(
                             new FileStatus(bytes.length(), false, 0, 0, 0, NOWHERE), settings)),
-                    Option.apply(file.newStream()),
+                    Option.apply(input.newStream()),
                     Option.apply(footer));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -60,6 +64,24 @@ record Footer(ParquetMetadata whole, TableScan scan, Split.OfFile split) {
                 file.getSchema().getName(),
                 file.getSchema().getFields().stream().map(Footer::readable).toList());
         return new ParquetMetadata(new FileMetaData(schema, Map.of(), file.getCreatedBy()), groups);
+    }
+
+    /** Consecutive rows, by their numbers in the file. */
+    record Rows(long first, long count) {}
+
+    /** Those of each row group that {@link #of} has chosen. */
+    List<Rows> rowsOf(ParquetMetadata chosen) {
+        Set<BlockMetaData> wanted = Collections.newSetFromMap(new IdentityHashMap<>());
+        wanted.addAll(chosen.getBlocks());
+        List<Rows> rows = new ArrayList<>();
+        long first = 0;
+        for (BlockMetaData group : whole.getBlocks()) {
+            if (wanted.contains(group) && group.getRowCount() > 0) {
+                rows.add(new Rows(first, group.getRowCount()));
+            }
+            first += group.getRowCount();
+        }
+        return rows;
     }
 
     /** The name under which the file has a field. If it lacks the field, a name that it does not have. */

@@ -2,13 +2,12 @@ package io.fedcat.engines.spark.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.MaskedFile;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.splits.Wire;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.BatchReader;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -84,13 +83,10 @@ public final class TaskReaders implements PartitionReaderFactory {
             while (batch == null && waiting.hasNext()) {
                 close();
                 Task.Slice slice = waiting.next();
-                Optional<Split.OfFile> file = scan.wholeFileOf(stores, slice.split());
-                // A file with dead rows is read whole, with its first slice.
+                Optional<MaskedFile> file = scan.wholeFileOf(stores, slice.split());
                 open = file.isPresent()
                         ? FileBatches.open(stores, scan, file.get(), slice)
-                        : new LaneBatches(
-                                scan.columns(),
-                                slice.from() == 0 ? scan.batches(stores, slice.split()) : BatchReader.empty());
+                        : new LaneBatches(scan.columns(), scan.batches(stores, slice.split()));
                 batch = open.next();
             }
             return batch != null;

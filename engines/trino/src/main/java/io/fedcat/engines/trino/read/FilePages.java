@@ -1,6 +1,7 @@
 package io.fedcat.engines.trino.read;
 
 import io.airlift.units.DataSize;
+import io.fedcat.engines.splits.MaskedFile;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.SplitHandle;
@@ -10,11 +11,13 @@ import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.reader.ParquetReader;
 import io.trino.spi.TrinoException;
+import io.trino.spi.block.Block;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
 import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.type.BigintType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +36,19 @@ final class FilePages implements ConnectorPageSource {
             .build();
 
     private final ParquetBytes file;
+    private final MaskedFile masked;
     private final ParquetReader decoder;
     private final List<Column> columns;
     private final int[] channels;
     private final Map<Column, Conversion> conversions;
     private boolean finished;
 
-    private FilePages(ParquetBytes file, ParquetReader decoder, List<Column> columns, Footer footer) {
+    private FilePages(
+            ParquetBytes file, MaskedFile masked, ParquetReader decoder, List<Column> columns, Footer footer) {
         List<Column> stored = List.copyOf(footer.fields().keySet());
         this.conversions = footer.conversions();
         this.file = file;
+        this.masked = masked;
         this.decoder = decoder;
         this.columns = columns;
         this.channels = columns.stream().mapToInt(stored::indexOf).toArray();
@@ -50,6 +56,7 @@ final class FilePages implements ConnectorPageSource {
 
     static FilePages open(
             ParquetBytes file,
+            MaskedFile masked,
             TableScan scan,
             SplitHandle slice,
             TupleDomain<ColumnHandle> wanted,
@@ -59,7 +66,7 @@ final class FilePages implements ConnectorPageSource {
             ParquetReader decoder = new ParquetReader(
                     Optional.ofNullable(footer.whole().getFileMetaData().getCreatedBy()),
                     footer.decoded(),
-                    /* appendRowNumberColumn= */ false,
+                    /* appendRowNumberColumn= */ !masked.dead().isEmpty(),
                     footer.rowGroups(file, slice, wanted, OPTIONS),
                     file,
                     DateTimeZone.UTC,
@@ -69,7 +76,7 @@ final class FilePages implements ConnectorPageSource {
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty());
-            return new FilePages(file, decoder, scan.columns(), footer);
+            return new FilePages(file, masked, decoder, scan.columns(), footer);
         } catch (IOException | RuntimeException e) {
             file.close();
             throw unreadable(file, e);
@@ -81,11 +88,24 @@ final class FilePages implements ConnectorPageSource {
         try {
             SourcePage page = decoder.nextPage();
             finished = page == null;
+            if (page != null && !masked.dead().isEmpty()) {
+                dropDead(page);
+                return new PaddedPage(page, columns, channels, conversions);
+            }
             return page == null || (page.getChannelCount() == channels.length && conversions.isEmpty())
                     ? page
                     : new PaddedPage(page, columns, channels, conversions);
         } catch (IOException e) {
             throw unreadable(file, e);
+        }
+    }
+
+    /** A page's rows are consecutive, since no index of pages is used. Its last channel has their numbers. */
+    private void dropDead(SourcePage page) {
+        Block numbers = page.getBlock(page.getChannelCount() - 1);
+        if (numbers.getPositionCount() > 0) {
+            masked.liveAmong(BigintType.BIGINT.getLong(numbers, 0), page.getPositionCount())
+                    .ifPresent(live -> page.selectPositions(live, 0, live.length));
         }
     }
 

@@ -7,7 +7,6 @@ import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.ScanHandle;
 import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.BatchReader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorPageSourceProvider;
@@ -46,14 +45,15 @@ public record PageSources(Stores stores, boolean allowsNegativeZero) implements 
                         .toList(),
                 Filter.ANY_ROW);
         SplitHandle slice = (SplitHandle) split;
-        // A file with dead rows is read whole, with its first slice.
         ConnectorPageSource pages = Failures.coded(() -> scan.wholeFileOf(stores, slice.split())
                 .<ConnectorPageSource>map(file -> FilePages.open(
-                        new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory))
-                .orElseGet(() -> new LanePages(
-                        scan.columns(),
-                        slice.from() == 0 ? scan.batches(stores, slice.split()) : BatchReader.empty(),
-                        memory)));
+                        new ParquetBytes(scan.open(stores, file.split()), file.split()),
+                        file,
+                        scan,
+                        slice,
+                        handle.wanted(),
+                        memory))
+                .orElseGet(() -> new LanePages(scan.columns(), scan.batches(stores, slice.split()), memory)));
         return allowsNegativeZero ? pages : new NegativeZeroGuard(pages, scan.columns());
     }
 }
