@@ -8,6 +8,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Snapshots;
 import io.fedcat.catalog.Step;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.catalog.tables.PackedTable;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.error.ErrorCode;
@@ -15,9 +16,11 @@ import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Two replicas that get the same commands. One is restored from its snapshot now and then, and must not differ. */
 final class Replicas {
@@ -114,8 +117,14 @@ final class Replicas {
         assertThat(restored.pins()).isEqualTo(before.pins());
         assertThat(restored.tableCount()).isEqualTo(before.tableCount());
         for (TableList.Entry table : before.tables(null, null, Limits.PAGE_SIZE).tables()) {
-            assertThat(restored.find(table.name())).isSameAs(before.find(table.name()));
+            assertThat(keptIn(restored, table.name())).isSameAs(keptIn(before, table.name()));
             assertThat(restored.claims(table.name())).isEqualTo(before.claims(table.name()));
         }
+    }
+
+    /** A packed table is built anew for each who asks. */
+    private static @Nullable Object keptIn(Catalog catalog, TableName name) {
+        PackedTable packed = catalog.findPacked(name);
+        return packed == null ? catalog.find(name) : packed;
     }
 }
