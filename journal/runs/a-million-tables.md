@@ -1,0 +1,34 @@
+# A million tables: the state machine's runs
+
+Date: 2027-01-08. See [cheaper commits](../decisions/cheaper-commits.md) and [packed tables](../decisions/packed-tables.md) for the designs.
+
+## Chores
+
+`FleetChores DIR 1000000` at `e2386067` with layers: a million tables and 1.2 million claims, on four cores of a busy host. One run, in seconds of the working thread's processor.
+
+| Chore | Seconds | At `3e28f9b0`, by the review |
+|---|--:|--:|
+| The first snapshot | 7.3 | 7.5 |
+| Each later one, before claims had parts | 1.9 to 2.4 | 7.5 |
+| A backup | 1.8 | about as a snapshot |
+| Listing all tables, in pages of 1,000 | 4.5 | |
+| Loading, with all those claims, by the clock | 12.6, of which 5.2 were pauses | 26 |
+
+## Restarts under the Estate, at `e2386067`
+
+`bin/fedcat bench workloads/estate-restarts.json --backups --node-cores 4 --node-jvm-option=-Xmx12g`, and the same with 975,000 quiet tables, on a machine of 32 cores that ran nothing else. One run each.
+The nodes were saturated before any fault, with a cut p99 of 500 ms and 12,000 to 25,000 commits a second, and cuts failed during the faults. Our time limit ended both runs before their reports. No answer was wrong until then.
+
+| Seconds | 200,000 tables, on a contended host | A million |
+|---|--:|--:|
+| From a restart until the snapshot was loaded, by the logs | about 8 | about 8 |
+| Until the voter served | 24.3 | 38.9 |
+| Until an emptied voter was cleared | not reached | about 28 |
+| The main file, in MB | 68 | 110 to 440 |
+
+Heaps of 12 GiB held the million with the heap's guard and backups on. Making them, each with a claim and a publish, took 240 s.
+
+## Faults
+
+`fedcat torture --idle-tables N` found no violation: seed 1 with 60,000 tables and 13 faults before the layers, and seed 2 with 70,000 and 20 faults at `69309e79`. With 100,000 its heaps of 1 GiB refused the tables as `over_budget`, before any fault.
+The promise checker passed with `--faults rot,copies` for 70 s, on its own small catalog.
