@@ -153,6 +153,10 @@
                   <shadedPattern>io.fedcat.shaded.com.github.benmanes.</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>com.google.protobuf.</pattern>
+                  <shadedPattern>io.fedcat.shaded.com.google.protobuf.</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>io.airlift.</pattern>
                   <shadedPattern>io.fedcat.shaded.io.airlift.</shadedPattern>
                 </relocation>

@@ -165,7 +165,7 @@ final class AvroRecords {
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */
-    private static @Nullable Object find(@Nullable Object parent, String path) {
+    static @Nullable Object find(@Nullable Object parent, String path) {
         Object found = child(parent, path);
         for (int dot = path.indexOf('.'); found == null && dot >= 0; dot = path.indexOf('.', dot + 1)) {
             Object nested = child(parent, path.substring(0, dot));

@@ -1,12 +1,14 @@
 package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.avro.Schema;
@@ -74,7 +76,22 @@ final class RecordDecoder {
         SchemaName name = inHeader == null ? nameAtStart(record, bytes, start, length) : inHeader;
         int skipped = inHeader == null && name != null ? name.length() : 0;
         @Nullable Object[] outside = envelopes == null ? null : envelopes.valuesOf(record);
-        if (name != null && schemaOf(name, lane, position) instanceof WriterSchema.Avro written) {
+        WriterSchema schema = name == null ? null : schemaOf(name, lane, position);
+        if (schema instanceof WriterSchema.Protobuf written) {
+            ByteBuffer indexes = inHeader == null
+                    ? null
+                    : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
+                            .position(inHeader.length());
+            new ProtobufRecords(columns)
+                    .decode(
+                            lane,
+                            position,
+                            written.file(),
+                            indexes,
+                            ByteBuffer.wrap(bytes, start + skipped, length - skipped),
+                            outside,
+                            batch);
+        } else if (schema instanceof WriterSchema.Avro written) {
             avro.decode(lane, position, written.schema(), bytes, start + skipped, length - skipped, outside, batch);
         } else {
             json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);

@@ -3,6 +3,7 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.CatalogException;
@@ -15,7 +16,9 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +53,7 @@ final class WriterSchemas {
             @Omittable List<Reference> references) {}
 
     /** Another subject's schema, which defines a type that this one names. */
-    record Reference(String subject, int version) {
+    record Reference(String name, String subject, int version) {
         String path() {
             return "/subjects/%s/versions/%s"
                     .formatted(URLEncoder.encode(subject, UTF_8).replace("+", "%20"), version);
@@ -75,8 +78,9 @@ final class WriterSchemas {
             return switch (Objects.requireNonNullElse(reply.type(), "AVRO")) {
                 case "AVRO" -> new WriterSchema.Avro(parseAvro(reply, new Schema.Parser(), new HashSet<>()));
                 case "JSON" -> new WriterSchema.Json();
+                case "PROTOBUF" -> new WriterSchema.Protobuf(parseProtobuf(name.path(), name.path(), new HashMap<>()));
                 default ->
-                    throw new StoreException("expected a schema of the type AVRO or JSON at %s; found %.100s"
+                    throw new StoreException("expected a schema of the type AVRO, JSON or PROTOBUF at %s; found %.100s"
                             .formatted(name.path(), reply.type()));
             };
         } catch (AvroRuntimeException e) {
@@ -87,18 +91,41 @@ final class WriterSchemas {
     /** @param seen the references that the parser has been given */
     private Schema parseAvro(Reply reply, Schema.Parser parser, Set<Reference> seen) {
         for (Reference reference : reply.references()) {
-            if (seen.size() == MAX_REFERENCES) {
-                throw new StoreException(
-                        "expected a schema with at most %d references; found more".formatted(MAX_REFERENCES));
-            }
+            requireFew(seen.size());
             if (seen.add(reference)) {
-                Reply other = fetch(reference.path())
-                        .orElseThrow(() -> new StoreException(
-                                "expected the registry to have %s; found none".formatted(reference.path())));
-                parseAvro(other, parser, seen);
+                parseAvro(require(reference.path()), parser, seen);
             }
         }
         return parser.parse(reply.schema());
+    }
+
+    /** @param files by their paths in the registry. One that is still being built is empty, so a circle ends. */
+    private FileDescriptor parseProtobuf(String name, String path, Map<String, Optional<FileDescriptor>> files) {
+        requireFew(files.size());
+        files.put(path, Optional.empty());
+        Reply reply = require(path + "?format=serialized");
+        List<FileDescriptor> imported = new ArrayList<>();
+        for (Reference reference : reply.references()) {
+            if (!files.containsKey(reference.path())) {
+                parseProtobuf(reference.name(), reference.path(), files);
+            }
+            files.getOrDefault(reference.path(), Optional.empty()).ifPresent(imported::add);
+        }
+        FileDescriptor file = ProtobufFiles.build(name, reply.schema(), imported);
+        files.put(path, Optional.of(file));
+        return file;
+    }
+
+    private static void requireFew(int references) {
+        if (references >= MAX_REFERENCES) {
+            throw new StoreException(
+                    "expected a schema with fewer than %d references; found more".formatted(MAX_REFERENCES));
+        }
+    }
+
+    private Reply require(String path) {
+        return fetch(path)
+                .orElseThrow(() -> new StoreException("expected the registry to have %s; found none".formatted(path)));
     }
 
     /** From the first of the registry's servers that answers. */

@@ -101,7 +101,7 @@ class RecordDecoderTest {
         assertThat(read(join(id(4), JSON))).isEqualTo(ROW);
         assertThatExceptionOfType(UnreadableRecordException.class)
                 .isThrownBy(() -> read(NULLS_FIRST, join(id(5), new byte[] {0})))
-                .withMessageContaining("PROTOBUF");
+                .withMessageContaining("in the format 'serialized'");
     }
 
     @Test

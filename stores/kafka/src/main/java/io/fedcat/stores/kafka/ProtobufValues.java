@@ -1,0 +1,156 @@
+package io.fedcat.stores.kafka;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.temporal.Temporal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Protobuf's values as plain ones: a message or a map is a {@link Map}, a repeated field a {@link List}, and a well-known type what it stands for. */
+final class ProtobufValues {
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private ProtobufValues() {}
+
+    /** A field that was not sent is null if it can tell, and otherwise has its default, as in every Protobuf library. */
+    static @Nullable Object of(Message parent, FieldDescriptor field) {
+        if (field.isMapField()) {
+            Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+            for (Object entry : (List<?>) parent.getField(field)) {
+                entries.put(String.valueOf(numbered((Message) entry, 1)), numbered((Message) entry, 2));
+            }
+            return entries;
+        }
+        if (field.isRepeated()) {
+            return ((List<?>) parent.getField(field))
+                    .stream().map(item -> single(item, field)).toList();
+        }
+        return field.hasPresence() && !parent.hasField(field) && !field.hasDefaultValue()
+                ? null
+                : single(parent.getField(field), field);
+    }
+
+    static @Nullable Object of(Message message) {
+        String name = message.getDescriptorForType().getFullName();
+        // A type whose file is missing keeps the dot of the reference to it.
+        String type = name.startsWith(".") ? name.substring(1) : name;
+        return switch (type) {
+            case "google.protobuf.Timestamp" ->
+                Instant.ofEpochSecond((Long) numbered(message, 1), (Integer) numbered(message, 2));
+            case "google.type.Date" -> LocalDate.of(intIn(message, 1), intIn(message, 2), intIn(message, 3));
+            case "google.type.TimeOfDay" ->
+                LocalTime.of(intIn(message, 1), intIn(message, 2), intIn(message, 3), intIn(message, 4));
+            case "confluent.type.Decimal" ->
+                new BigDecimal(
+                        onTheWire(message, 1).getLengthDelimitedList().stream()
+                                .filter(unscaled -> !unscaled.isEmpty())
+                                .map(unscaled -> new BigInteger(unscaled.toByteArray()))
+                                .reduce(BigInteger.ZERO, (earlier, later) -> later),
+                        intIn(message, 3));
+            case "google.protobuf.Struct", "google.protobuf.ListValue" -> numbered(message, 1);
+            case "google.protobuf.Value" ->
+                message.getAllFields().keySet().stream()
+                        .filter(kind -> kind.getNumber() != 1)
+                        .findAny()
+                        .map(kind -> of(message, kind))
+                        .orElse(null);
+            default ->
+                message.getDescriptorForType().getFile().getName().equals("google/protobuf/wrappers.proto")
+                        ? numbered(message, 1)
+                        : fieldsOf(message);
+        };
+    }
+
+    static String json(Object value) {
+        try {
+            return JSON.writeValueAsString(withTimesAsText(value));
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    /** The fields of a type whose file is missing would all read as null. */
+    static void requireDefined(Message message) {
+        if (message.getDescriptorForType().getFile().getName().endsWith(".placeholder.proto")) {
+            throw new IllegalArgumentException("the registry does not define "
+                    + message.getDescriptorForType().getFullName());
+        }
+    }
+
+    private static Map<String, Object> fieldsOf(Message message) {
+        requireDefined(message);
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            Object value = of(message, field);
+            if (value != null) {
+                fields.put(field.getName(), value);
+            }
+        }
+        return fields;
+    }
+
+    private static @Nullable Object single(Object value, FieldDescriptor field) {
+        return switch (field.getType()) {
+            case MESSAGE, GROUP -> of((Message) value);
+            case ENUM -> {
+                // A number that the schema does not name has no index.
+                EnumValueDescriptor constant = (EnumValueDescriptor) value;
+                yield constant.getIndex() < 0 ? Integer.toString(constant.getNumber()) : constant.getName();
+            }
+            case BYTES -> ((ByteString) value).toByteArray();
+            case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
+            case UINT64, FIXED64 -> (Long) value < 0 ? new BigInteger(Long.toUnsignedString((Long) value)) : value;
+            default -> value;
+        };
+    }
+
+    @SuppressWarnings("NullAway") // Only a map's value can be null, and its caller takes that.
+    private static Object numbered(Message message, int number) {
+        FieldDescriptor field = message.getDescriptorForType().findFieldByNumber(number);
+        if (field == null) {
+            throw new IllegalArgumentException("the registry does not define "
+                    + message.getDescriptorForType().getFullName());
+        }
+        return field.isRepeated() ? of(message, field) : single(message.getField(field), field);
+    }
+
+    private static int intIn(Message message, int number) {
+        return onTheWire(message, number).getVarintList().stream()
+                .reduce(0L, (earlier, later) -> later)
+                .intValue();
+    }
+
+    /** A registry need not give the files of the types that it knows by itself. */
+    private static UnknownFieldSet.Field onTheWire(Message message, int number) {
+        try {
+            return UnknownFieldSet.parseFrom(message.toByteString()).getField(number);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
+    private static @Nullable Object withTimesAsText(@Nullable Object value) {
+        if (value instanceof Map<?, ?> map) {
+            Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
+            map.forEach((key, inner) -> copy.put(key, withTimesAsText(inner)));
+            return copy;
+        }
+        if (value instanceof List<?> list) {
+            return list.stream().map(ProtobufValues::withTimesAsText).toList();
+        }
+        return value instanceof Temporal ? value.toString() : value;
+    }
+}

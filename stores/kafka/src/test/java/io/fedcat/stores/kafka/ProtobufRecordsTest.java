@@ -1,0 +1,149 @@
+package io.fedcat.stores.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Values;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The records and schemas in protobuf-orders.json are what the ProtobufSerializer of Confluent's Python client sent and registered.
+ *
+ * <pre>
+ * message Other { string id = 1; }
+ * message Shop { message Order {
+ *   enum Status { NEW = 0; LOST = 1; }
+ *   int64 id = 1; string note = 2; optional int32 count = 3; Status status = 4; Route route = 5; Route back = 6;
+ *   google.protobuf.Timestamp at = 7; google.protobuf.DoubleValue weight = 8; map&lt;string, int32&gt; tags = 9; uint64 big = 10;
+ *   bytes seal = 11; confluent.type.Decimal fee = 12; google.protobuf.Struct extra = 13; sint32 zero = 14; Status later = 15;
+ * } }
+ * message Route { string origin = 1; repeated string stops = 2; }    in a file of its own
+ * </pre>
+ */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class ProtobufRecordsTest {
+    private HttpServer registry;
+    private JsonNode sent;
+
+    @BeforeEach
+    void start() throws IOException {
+        sent = new JsonMapper().readTree(ProtobufRecordsTest.class.getResourceAsStream("/protobuf-orders.json"));
+        registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        for (JsonNode subject : sent.get("subjects")) {
+            List.of(
+                            "/schemas/ids/" + subject.get("id"),
+                            "/schemas/guids/" + subject.get("guid").asText(),
+                            "/subjects/" + subject.get("subject").asText() + "/versions/1")
+                    .forEach(path -> serve(path, subject));
+        }
+        registry.start();
+    }
+
+    @AfterEach
+    void stop() {
+        registry.stop(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id           | long          | 7
+            note         | string        | é
+            count        | int           |
+            zero         | int           | 0
+            status       | string        | LOST
+            later        | string        | 9
+            route.origin | string        | Santos
+            back.origin  | string        |
+            route        | string        | {"origin":"Santos","stops":["a","b"]}
+            at           | timestamptz   | 2027-01-07T05:33:21.000001Z
+            at           | timestamp     | 2027-01-07T05:33:21.000001
+            weight       | double        | 0.0
+            tags.x.y     | int           | 3
+            big          | decimal(20,0) | 18446744073709551615
+            seal         | binary        | /w==
+            fee          | decimal(9,2)  | 12.34
+            extra.k      | string        | [1.5,null]
+            absent       | string        |
+            """)
+    void aFieldIsReadWhereverTheSchemaIsNamed(String field, String type, @Nullable String expected) {
+        ConsumerRecord<byte[], byte[]> namedInHeader = AvroRecordsTest.at(0, 0, bytes("bare"));
+        namedInHeader.headers().add(RecordDecoder.SCHEMA_HEADER, bytes("header"));
+
+        assertThat(read(AvroRecordsTest.at(0, 0, bytes("value")), field, type)).isEqualTo(expected);
+        assertThat(read(namedInHeader, field, type)).isEqualTo(expected);
+    }
+
+    @Test
+    void theFirstMessageOfAFileHasNoIndex() {
+        assertThat(read(AvroRecordsTest.at(0, 0, bytes("first")), "id", "string"))
+                .isEqualTo("8");
+    }
+
+    @Test
+    void aRecordThatIsCutShortOrANumberThatIsTooLargeDoesNotFit() {
+        byte[] whole = bytes("value");
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, Arrays.copyOf(whole, whole.length - 1)), "id", "long"));
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, whole), "big", "long"));
+    }
+
+    @Test
+    void aFieldOfATypeThatTheRegistryDoesNotDefineIsNotTakenForNull() {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, bytes("value")), "fee.scale", "int"))
+                .withMessageContaining("does not define");
+    }
+
+    private @Nullable String read(ConsumerRecord<byte[], byte[]> record, String field, String type) {
+        Projection columns = Fixture.of(SourceKind.LOG, "kafka://broker/events")
+                .add(3, "v", type)
+                .map("v", field)
+                .only("v");
+        WriterSchemas schemas = new WriterSchemas(Map.of(
+                "schema.registry.url",
+                "http://localhost:" + registry.getAddress().getPort()));
+        Object value = AvroRecordsTest.decode(new RecordDecoder(columns, schemas), columns, record)
+                .get(0);
+        return value == null ? null : Values.text(value);
+    }
+
+    /** A registry gives the schema's source unless it is asked for the descriptor. */
+    private void serve(String path, JsonNode subject) {
+        registry.createContext(path, exchange -> {
+            byte[] reply = "format=serialized".equals(exchange.getRequestURI().getQuery())
+                    ? subject.toString().getBytes(UTF_8)
+                    : Json.write(Map.of("schemaType", "PROTOBUF", "schema", "syntax = \"proto3\";"));
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+            exchange.close();
+        });
+    }
+
+    private byte[] bytes(String name) {
+        return HexFormat.of().parseHex(sent.get(name).asText());
+    }
+}
