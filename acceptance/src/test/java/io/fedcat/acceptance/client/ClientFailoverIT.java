@@ -20,6 +20,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -60,6 +61,22 @@ class ClientFailoverIT {
         cluster.network().heal();
         cluster.nodes().stream().filter(LocalNode::isFrozen).forEach(LocalNode::thaw);
         cluster.start();
+    }
+
+    /** Each client picks its first node by chance, and has a stream to it before it knows whose node that is. */
+    @Test
+    void aNewClientTakesNoCutFromAnotherCatalogAtOneOfItsAddresses() {
+        LocalCluster other = TESTBED.cluster(1);
+        Events.create(TESTBED.client(other), events.name(), 1);
+        List<URI> urls = List.of(
+                cluster.node(0).url(), cluster.node(1).url(), other.node(0).url());
+
+        for (int attempt = 0; attempt < 30; attempt++) {
+            try (FedcatClient fresh =
+                    FedcatClient.connect(ClientOptions.of(urls).withTimeout(Checks.PATIENCE))) {
+                assertThat(events.through(fresh).now()).isEqualTo(events.now());
+            }
+        }
     }
 
     @Test
