@@ -20,8 +20,8 @@ import java.util.function.Consumer;
  * refused as it arrives, by the rules of {@link QueueLimit}.
  */
 public final class ReadQueue {
-    /** The line of the reads that this node makes for itself or its peers. No principal has this name. */
-    public static final String NODE = "";
+    /** The line of the reads that this node makes for itself, its peers and writes. It is not "", which all clients are without security. */
+    public static final String NODE = "\0";
 
     /** A turn where there are several principals. Another's request waits for about two. Shorter ones slow a saturated node. */
     public static final long SHORT_TURN_NANOS = MILLISECONDS.toNanos(1);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogView;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -159,6 +160,27 @@ class ReadQueueTest {
     }
 
     /** The peer loop waits until all have entered. */
+    @Test
+    void withoutSecurityAWritePassesALongQueueOfCutsToo() throws Exception {
+        CompletableFuture<Integer> servedBeforeWrite = new CompletableFuture<>();
+        forOneRound(() -> {
+            for (int i = 0; i < 100; i++) {
+                readQueue.enter(
+                        Identity.ANYONE.principal(),
+                        0,
+                        catalog -> {
+                            LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+                            served.incrementAndGet();
+                        },
+                        failure -> {});
+            }
+            readQueue.enterWrite(Read.of(
+                    catalog -> servedBeforeWrite.complete(served.get()), servedBeforeWrite::completeExceptionally));
+        });
+
+        assertThat(servedBeforeWrite.get()).isLessThan(50);
+    }
+
     private void forOneRound(Runnable entering) throws Exception {
         peerLoop.submit(() -> loop.submit(entering).get()).get();
     }
