@@ -46,17 +46,27 @@ public final class MoverRateLimiter {
     /** How long a request must wait before it is proposed. */
     public long delayNanos(RequestId id, Request<?> request, RecentRate reads, long nowNanos) {
         TableName table = WriteQueue.lineOf(request);
-        return table != null && request.byMover() && reads.perSecond(nowNanos) >= BUSY_READS_PER_SECOND
-                ? takeTurn(id, new Flow(table, request.getClass()), nowNanos)
+        return table != null && request.byMover()
+                ? takeTurn(
+                        id,
+                        new Flow(table, request.getClass()),
+                        reads.perSecond(nowNanos) >= BUSY_READS_PER_SECOND,
+                        nowNanos)
                 : 0;
     }
 
-    private synchronized long takeTurn(RequestId id, Flow flow, long nowNanos) {
-        Long dueAlready = dueNanos.get(id);
+    private synchronized long takeTurn(RequestId id, Flow flow, boolean busy, long nowNanos) {
+        Long dueAlready = busy ? dueNanos.get(id) : null;
         if (dueAlready != null) {
             return Math.max(0, dueAlready - nowNanos);
         }
         Ramp own = ramps.computeIfAbsent(flow, unused -> new Ramp(MIN_FOR_A_TABLE, nowNanos));
+        if (!busy) {
+            // Otherwise a steady rate would count as a burst whenever the readers become busy.
+            own.passAtOnce(nowNanos);
+            all.passAtOnce(nowNanos);
+            return 0;
+        }
         long delay = Math.max(own.takeTurn(nowNanos), all.takeTurn(nowNanos)) % MAX_DELAY_NANOS;
         if (delay == 0) {
             return 0;

@@ -24,6 +24,11 @@ final class Ramp {
         this.nextTurnNanos = nowNanos;
     }
 
+    /** Counts a request that needs no turn. */
+    void passAtOnce(long nowNanos) {
+        recent.add(1, nowNanos);
+    }
+
     /** Gives a request that arrives now its turn, and says how long it must wait for that. */
     long takeTurn(long nowNanos) {
         long turnNanos = nowNanos + Math.max(0, nextTurnNanos - nowNanos);

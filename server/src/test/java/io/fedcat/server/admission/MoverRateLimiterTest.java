@@ -81,6 +81,20 @@ class MoverRateLimiterTest {
         assertThat(lastDelayedAt).as("at 10,000 a second").isLessThan(15_000 * MS);
     }
 
+    /** Each fold takes a cut, so the movers' own workers can make the catalog busy. */
+    @Test
+    void aSteadyRateGoesOnWhenTheReadersBecomeBusy() {
+        reads = new RecentRate(0);
+        for (; now < 10_000 * MS; now += MS / 20) {
+            delayOf(handOff(ids % 10));
+        }
+
+        reads.add(Integer.MAX_VALUE, now);
+        for (; now < 11_000 * MS; now += MS / 20) {
+            assertThat(delayOf(handOff(ids % 10))).isZero();
+        }
+    }
+
     private long delayOf(Commit commit) {
         return throttle.delayNanos(new RequestId(0, "n" + ++ids), commit, reads, now);
     }
