@@ -410,6 +410,7 @@ any kind. All were fixed, except for the README's [known issues](../docs/known-i
 - [Overload](overload.md)
 - [Pins without writes](pins-without-writes.md)
 - [Planning a query from memory](planning-from-memory.md)
+- [Readers and writers together](decisions/readers-and-writers-together.md)
 - [Warm queries](decisions/warm-queries.md), and [the figures before them](runs/queries-before-warm-engines.md)
 - [Quick elections](quick-elections.md)
 - [Read replicas](read-replicas.md)
