@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity as in {@link LogEnds}
  * @param grown each begins at its lane's published end, and has the revision to publish with it. It is empty if only that has changed.
- * @param isCutShort whether it stops before the end of a lane, for want of room
+ * @param left how many more positions those lanes had, for want of room or because a reply ended with a file of the log
  * @param readers opens any range, as {@link LaneStore#batches} does
  */
 public record LogTail(
         @Nullable String identity,
         List<LaneRange> grown,
-        boolean isCutShort,
+        long left,
         Function<Projection, Function<LaneRange, BatchReader>> readers) {
     /** From a check of the whole log. The records are fetched when they are asked for. */
     public static LogTail of(LogStore log, LaneBounds published, List<Integer> lanes) {
@@ -32,7 +32,7 @@ public record LogTail(
                         ends.revision().get(lane)))
                 .filter(range -> range.length() > 0 || range.revision() != published.revisionOf(range.lane()))
                 .toList();
-        return new LogTail(ends.identity(), grown, false, columns -> log.prefetch(grown, columns));
+        return new LogTail(ends.identity(), grown, 0, columns -> log.prefetch(grown, columns));
     }
 
     /** Call it once for all the ranges. */

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grown the ranges to publish
  * @param decoded their rows, as far as they could be decoded
- * @param isCutShort whether the log has more
+ * @param left how many more positions the lanes had
  */
 record NewRecords(
         @Nullable String identity,
         List<LaneRange> grown,
         List<DecodedRange> decoded,
-        boolean isCutShort,
+        long left,
         List<BatchMemory> memory)
         implements AutoCloseable {
     /** One fetch takes so much. A backlog is fetched by several at once, each for some of the lanes. */
@@ -67,7 +67,7 @@ record NewRecords(
                     parts.get(0).identity,
                     parts.stream().flatMap(part -> part.grown.stream()).toList(),
                     parts.stream().flatMap(part -> part.decoded.stream()).toList(),
-                    parts.stream().anyMatch(NewRecords::isCutShort),
+                    parts.stream().mapToLong(NewRecords::left).sum(),
                     memory);
         } catch (RuntimeException e) {
             memory.forEach(BatchMemory::close);
@@ -96,6 +96,6 @@ record NewRecords(
                 .flatMap(range -> range.batches().stream())
                 .mapToLong(Batch::heapBytes)
                 .sum());
-        return new NewRecords(tail.identity(), tail.grown(), decoded, tail.isCutShort(), List.of());
+        return new NewRecords(tail.identity(), tail.grown(), decoded, tail.left(), List.of());
     }
 }

@@ -183,7 +183,8 @@ final class Publishing implements AutoCloseable {
         Source log = table.source(source);
         onBusyRound.accept(log);
         NewRecords records = NewRecords.of(context.stores().log(table, log), table, block, fetches, Segments.THREADS);
-        behind = records.isCutShort();
+        // A few lanes stop short in most rounds, wherever a broker begins a new file.
+        behind = records.left() > records.positions() / 8;
         if (behind) {
             fetches = NewRecords.MOST_FETCHES;
         } else if (records.positions() < POSITIONS_PER_FETCH * (fetches - 1)) {

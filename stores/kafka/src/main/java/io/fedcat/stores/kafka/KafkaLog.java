@@ -253,7 +253,7 @@ final class KafkaLog implements LogStore {
                 Stream.concat(tail.grown().keySet().stream(), others.stream())
                         .sorted(Comparator.comparingInt(LaneRange::lane))
                         .toList(),
-                tail.isCutShort(),
+                tail.left(),
                 columns -> readerOf(tail.grown(), columns, prefetch(others, columns)));
     }
 

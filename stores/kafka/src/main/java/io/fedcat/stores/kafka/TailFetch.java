@@ -39,16 +39,16 @@ final class TailFetch {
 
     /**
      * @param unsettled the lanes about which it says nothing
-     * @param ends by lane, of those that have grown, as they were before the fetch
+     * @param waiting what was unpublished just before the fetch
      */
-    record Tail(String identity, Map<LaneRange, FetchedLane> grown, List<Integer> unsettled, Map<Integer, Long> ends) {
-        boolean isCutShort() {
-            Map<Integer, Long> unreached = new HashMap<>(ends);
-            unsettled.forEach(unreached::remove);
-            grown.keySet()
-                    .forEach(range ->
-                            unreached.computeIfPresent(range.lane(), (lane, end) -> range.to() < end ? end : null));
-            return !unreached.isEmpty();
+    record Tail(String identity, Map<LaneRange, FetchedLane> grown, List<Integer> unsettled, List<LaneRange> waiting) {
+        long left() {
+            Map<Integer, Long> reached = new HashMap<>();
+            grown.keySet().forEach(range -> reached.put(range.lane(), range.to()));
+            return waiting.stream()
+                    .filter(range -> !unsettled.contains(range.lane()))
+                    .mapToLong(range -> Math.max(0, range.to() - reached.getOrDefault(range.lane(), range.from())))
+                    .sum();
         }
     }
 
@@ -69,8 +69,8 @@ final class TailFetch {
     Optional<Tail> fetch(LaneBounds published, List<Integer> lanes, long mostBytes) {
         try {
             Known now = recent();
-            Tail tail =
-                    new Tail(topic.identityOf(now.description()), new HashMap<>(), new ArrayList<>(), new HashMap<>());
+            Tail tail = new Tail(
+                    topic.identityOf(now.description()), new HashMap<>(), new ArrayList<>(), new ArrayList<>());
             Map<Node, List<Lane>> grown = grownOf(now, published, lanes, tail);
             long bytes = Math.min(
                     mostBytes, ExpansionLimit.of(topic.clients().settings()).bytes());
@@ -118,7 +118,7 @@ final class TailFetch {
             }
             checks.requireSameEpochs(now.description(), shown, end);
             if (end.offset() > shown.to()) {
-                tail.ends().put(lane, end.offset());
+                tail.waiting().add(LaneRange.of(lane, shown.to(), end.offset()));
                 Leader leader = checks.leader(now.description(), lane, end.leaderEpoch());
                 grown.computeIfAbsent(leader.node(), node -> new ArrayList<>()).add(new Lane(shown, leader));
             }

@@ -42,6 +42,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -520,6 +521,20 @@ class KafkaLongIT extends LogStoreContract {
         assertThat(rounds).isGreaterThan(1);
         assertThat(log.check(published).revision()).isEqualTo(published.revision());
         assertThat(log.tail(published, List.of(0, 1), 12_000).grown()).isEmpty();
+    }
+
+    @Test
+    void aTailOfABacklogIsOneReplyHoweverMuchRoomItHas() {
+        byte[] large = new byte[100_000];
+        log.append(0, Collections.nCopies(400, large));
+        log.append(1, Collections.nCopies(400, large));
+
+        LogTail tail = log.tail(
+                new LaneBounds(LaneVector.zeros(2), LaneVector.zeros(2), LaneVector.zeros(2)), List.of(0, 1), 64 << 20);
+        long taken = tail.grown().stream().mapToLong(LaneRange::length).sum();
+
+        assertThat(taken * large.length).isBetween(1L, 32L << 20);
+        assertThat(tail.left()).isEqualTo(800 - taken);
     }
 
     @Test
