@@ -21,9 +21,10 @@ We suspected `MoverRateLimiter`. It is not the cause on the Estate, whose commit
    behind 100 to 300 ms of cuts. We found that last, by asking why publishes lagged by a second when none was refused.
 3. **A refused write started afresh,** in a lottery with all new ones. See below.
 
-`MoverRateLimiter` did cap `commits.json`. Each fold takes a cut, so from some 24,000 hand-offs a second the workers' own cuts made the catalog "busy". The limiter had counted nothing until then,
+`MoverRateLimiter` seems to have capped `commits.json`, by the code and a unit test. Each fold takes a cut, so from some 24,000 hand-offs a second the workers' own cuts made the catalog "busy". The limiter had counted nothing until then,
 took the steady rate for a burst, and held it back until the cuts fell off again. The new code saved 45,553 a second at a p99 of 152 ms, with a quarter of the leader idle, against 48,750 for `3e28f9b0` and 41,179 for ZooKeeper.
 It now counts movers all the time.
+On one voter of two cores, where the generator was the limit, that changed nothing: 42,637 a second before, 41,563 after, and 32,250 for `3e28f9b0`, at 32, 34 and 41 µs of the node for each.
 
 | The Estate | JDK and collector | Loops | Commits/s | Refused | Publish lag p99, s | Cut p50; p99, ms |
 |---|---|--:|--:|--:|--:|--:|
