@@ -40,7 +40,7 @@ class StoredSamplesTest {
     Path sample;
 
     static IntStream levels() {
-        return IntStream.rangeClosed(FormatLevel.OLDEST.number(), FormatLevel.OLDEST.number());
+        return IntStream.rangeClosed(FormatLevel.OLDEST.number(), FormatLevel.NEWEST.number());
     }
 
     @ParameterizedTest
@@ -61,7 +61,9 @@ class StoredSamplesTest {
         assertThat(replayed.catalog().level().number()).isEqualTo(level);
         assertThat(replayed.catalog().version()).isEqualTo(loaded.catalog().version());
         assertThat(replayed.hash()).isEqualTo(loaded.hash());
-        byte[] catalog = Arrays.copyOfRange(stored, HEAD_BYTES, stored.length - Integer.BYTES);
+        // After level 11 a snapshot is several files, which each voter divides in its own way.
+        byte[] catalog =
+                level > 11 ? bytesOf(loaded) : Arrays.copyOfRange(stored, HEAD_BYTES, stored.length - Integer.BYTES);
         assertThat(Arrays.mismatch(bytesOf(replayed), catalog))
                 .as("the first byte that a replay changes")
                 .isEqualTo(-1);
