@@ -4,6 +4,7 @@ import io.fedcat.harness.torture.checks.model.Rules;
 import io.fedcat.harness.torture.checks.model.TableState;
 import io.fedcat.harness.torture.faults.Releases;
 import io.fedcat.harness.torture.history.Event.FailedRead;
+import io.fedcat.harness.torture.history.Event.Setup;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
@@ -32,6 +33,11 @@ record RefusalCheck(Evidence evidence, Findings findings) {
 
     private void check(Submission refused, ErrorCode code) {
         if (code == ErrorCode.MALFORMED && leavesDeletedRowsUncounted(refused.commit())) {
+            return;
+        }
+        // Somebody else's cluster may have had a backup, and the editors leave no notices.
+        if (code == ErrorCode.NOTICE_NEEDED
+                && evidence.recording().all(Setup.class).noneMatch(Setup::ownCluster)) {
             return;
         }
         long least = evidence.versions().least(refused.sent());
