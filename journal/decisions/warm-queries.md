@@ -76,9 +76,43 @@ Their footers are still checked, so that a count fails when one is lost.
 
 The first two rows have the reused DuckDB, the remembered checks and the shared copies, which were not timed apart. By the first table, the reuse alone is worth 67 ms and the I/O threads about 20.
 
+## The whole scenario
+
+Single runs of `bench-queries tidewater` at 18370fec, on 32 cores of their own, for 25 to 40 s after 25 to 35 s. The host was somewhat contended in all but the run with delays. None of 267,000 answers was wrong.
+
+| p50 / p95 in ms, at five queries a second | Target | Steady | With S3's delays | Before |
+|---|--:|--:|--:|--:|
+| A count | 52 / 52 | 77 / 4,603 | 76 / 244 | 2,200 to 8,300 for each |
+| The last 30 s | 75 / 87 | 169 / 4,598 | 124 / 254 | |
+| A group-by | 103 / 123 | 163 / 4,445 | 180 / 465 | |
+| An old range | 66 / 76 | 115 / 4,177 | 102 / 315 | |
+| One key | 95 / 107 | 121 / 4,108 | 120 / 542 | |
+| From an acknowledgement to an answer, p50 / p99 | 1,000, or 2,000 with delays | 628 / 8,396 | 950 / 1,364 | 6,100 to 8,500 |
+
+**All of these are missed, but for the freshness with delays.** The steady run had one stall of 6 s, which held up the front too, and whose cause was not found. It is all of that run's p95.
+
+- Eight clients got 91 queries a second at rest, where plain DuckDB got 84. Under the events they got 34 against 107, which misses 60%, and the server used only 13 cores. Sixty-four clients were not run.
+- After a kill of the server, new events were hidden for 13 s, and the last answer over its target came at 29 s. A frozen server was not run.
+- The runners grew from 3.6 to 5.8 GB within the steady run, and from 3.7 to 3.9 GB in two others. No run lasted 15 minutes, so flat memory and disk are not shown.
+
+A query's phases in the steady run, as medians in ms:
+
+| | Parse | Cut | Trial plan | Waiting for the cover | Fetching cached files | View and preparing | Running | Plain DuckDB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| A count | 3 | 2 | 9 | 0 | 2 | 11 | 20 | 1 |
+| The last 30 s | 3 | 2 | 10 | 4 | 16 | 14 | 62 | 16 |
+| A group-by | 3 | 2 | 7 | 0 | 11 | 14 | 102 | 35 |
+| An old range | 3 | 2 | 10 | 9 | 6 | 15 | 35 | 11 |
+| One key | 3 | 2 | 7 | 0 | 12 | 14 | 55 | 30 |
+
+Planning takes 26 ms of the 50 that are allowed, where I had expected 10. Every query also passed 15,000 to 55,000 of the row store's uncached rows through Java, which is probably most of a count's 20 ms. A cut had about 35 cached files.
+Afterwards, timestamps came to cross into DuckDB as numbers, and the rows kept for a lane were raised from 32,768 to 131,072. Neither was timed.
+
 ## What is left
 
-- About 10 ms of each query are a dozen small statements: 3 for the trial plan, 2 to define the view, 2 to prepare, and 1 to parse.
+- Keep the row store's uncached rows as a local Parquet file, or render them sooner, so that DuckDB reads and skips them by itself.
+- Find what the server waits for under eight clients and the events. Running took twice as long as at rest, with cores to spare.
+- Planning is a dozen small statements. The stand-in tables could stay between queries, and the view could have only the needed columns.
 - Recorded classes cut a first query from 8.1 to 4.9 s of processor time, and to 2.8 with only the quick compiler. Runners have no such record yet.
 - A result passes through Java objects on its way to Arrow. DuckDB could export Arrow itself, if the refusals of values that drivers garble were applied to its vectors.
 - A query waits for a merged or handed-off file, although it still has the files that this replaces.

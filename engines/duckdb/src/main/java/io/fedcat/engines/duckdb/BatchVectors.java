@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
@@ -12,11 +11,7 @@ import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
 import java.sql.SQLException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.UUID;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBLogicalType;
@@ -24,7 +19,7 @@ import org.duckdb.DuckDBWritableVector;
 
 /**
  * How the columns of the batches that we read cross into DuckDB. The driver cannot write times, UUIDs or bytes, so these cross as
- * {@link Values#text text}, and the view turns them back.
+ * {@link Values#text text}, and the view turns them back. It takes timestamps only as objects, which is slow, so they cross as microseconds.
  */
 final class BatchVectors {
     /** Writes the first rows of a column into a vector, from one of its rows on. */
@@ -46,13 +41,12 @@ final class BatchVectors {
         return switch (type.kind()) {
             case BOOLEAN -> DuckDBLogicalType.of(DuckDBColumnType.BOOLEAN);
             case INT -> DuckDBLogicalType.of(DuckDBColumnType.INTEGER);
-            case LONG -> DuckDBLogicalType.of(DuckDBColumnType.BIGINT);
+            case LONG, TIMESTAMP, TIMESTAMPTZ -> DuckDBLogicalType.of(DuckDBColumnType.BIGINT);
             case FLOAT -> DuckDBLogicalType.of(DuckDBColumnType.FLOAT);
             case DOUBLE -> DuckDBLogicalType.of(DuckDBColumnType.DOUBLE);
             case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
             case DATE -> DuckDBLogicalType.of(DuckDBColumnType.DATE);
-            case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP);
-            case TIMESTAMPTZ -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
+
             case STRING, TIME, UUID, BINARY -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
         };
     }
@@ -60,23 +54,25 @@ final class BatchVectors {
     /** SQL that a cast turns into the column's value. */
     static String expression(Column column) {
         String name = Sql.name(column.name());
-        return column.type().kind() == ColumnType.Kind.BINARY ? "from_base64(" + name + ")" : name;
+        return switch (column.type().kind()) {
+            case BINARY -> "from_base64(" + name + ")";
+            case TIMESTAMP -> "make_timestamp(" + name + ")";
+            case TIMESTAMPTZ -> "make_timestamptz(" + name + ")";
+            default -> name;
+        };
     }
 
     static Writer writerOf(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> each((from, row, to, at) -> to.setBoolean(at, ((NumberColumn) from).bits(row) != 0));
             case INT -> each((from, row, to, at) -> to.setInt(at, (int) ((NumberColumn) from).bits(row)));
-            case LONG -> each((from, row, to, at) -> to.setLong(at, ((NumberColumn) from).bits(row)));
+            case LONG, TIMESTAMP, TIMESTAMPTZ ->
+                each((from, row, to, at) -> to.setLong(at, ((NumberColumn) from).bits(row)));
             case FLOAT -> each((from, row, to, at) -> to.setFloat(at, ((NumberColumn) from).getFloat(row)));
             case DOUBLE -> each((from, row, to, at) -> to.setDouble(at, ((NumberColumn) from).getDouble(row)));
             // The driver takes these only as objects.
             case DECIMAL -> each((from, row, to, at) -> to.setBigDecimal(at, (BigDecimal) from.get(row)));
             case DATE -> each((from, row, to, at) -> to.setDate(at, (LocalDate) from.get(row)));
-            case TIMESTAMP -> each((from, row, to, at) -> to.setTimestamp(at, (LocalDateTime) from.get(row)));
-            case TIMESTAMPTZ ->
-                each((from, row, to, at) ->
-                        to.setOffsetDateTime(at, OffsetDateTime.ofInstant((Instant) from.get(row), ZoneOffset.UTC)));
             case STRING -> texts((from, row) -> ((BytesColumn) from).copyOf(row));
             case TIME, UUID, BINARY ->
                 texts((from, row) -> Values.text(requireNonNull(from.get(row))).getBytes(UTF_8));

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * reads only what has changed since. As with a cached file, the store says which positions differ between two revisions.
  */
 final class RecentRows {
-    private static final long MAX_POSITIONS_OF_LANE = 32_768;
+    private static final long MAX_POSITIONS_OF_LANE = 131_072;
     private static final long MAX_BYTES_OF_LANE = Runtime.getRuntime().maxMemory() / 128;
 
     /** The store stands for its location and its restores, and the edits for the dead rows, which are not kept. */
