@@ -56,6 +56,9 @@ Their footers are still checked, so that a count fails when one is lost.
 
 **A new runner rehearses.** Its first query takes 3 to 4 s and 5 to 8 s of processor time, mostly to load classes. While its credential has other runners, it first repeats the last four quick queries, and calls wait for whichever runner is free first.
 
+**A runner is kept until it has 768 MiB and a quarter of `--query-memory` while idle,** and gives back a heap that a query has grown. Its optimising compiler starts 20 times later than usual, since eight runners each compile the same planning code.
+That gain was not timed apart, and it may be part of why planning is slow.
+
 ## What failed
 
 - **Runners under `nice`.** It was meant to protect workers on the same machine. On a busy host it cut the server from 30 to 7 queries a second, so it is gone.
