@@ -352,6 +352,8 @@ any kind. All were fixed, except for the README's [known issues](../docs/known-i
 
 - [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md)
 - [A cut names its dead origins](decisions/dead-origins.md)
+- [From a Kafka record to Parquet](decisions/log-to-parquet.md)
+- [A log's fields say how to read them](decisions/a-logs-fields.md)
 - [The check of the promises misjudged two runs](the-check-of-the-promises-misjudged-two-runs.md)
 - [What a key that may only read can still do](hostile-readers.md)
 - [A leader that goes wrong serves until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md)
