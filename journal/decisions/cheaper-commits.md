@@ -1,6 +1,6 @@
 # Applying a commit in a large catalog
 
-Date: 2027-01-08. Area: catalog. Status: in use. The target of 2 kB is missed.
+Date: 2027-01-08. Area: catalog. Status: in use. The targets of 5 µs and 2 kB are missed.
 
 ## The problem
 
@@ -23,7 +23,7 @@ publishes to quiet tables. Every table has a claim. An entry has 200 commits. It
 | 4. `Prefetch` | 6.3 | 4,000 | 0.8 |
 
 Among 800,000 tables on that host, `3e28f9b0` took 17 to 21 µs, and step 1 alone 7.6 to 9.9. A renewal fell from 2.7 µs and 2.5 kB to 1.2 and 0.6.
-[The runs on a quiet machine](../runs/a-million-tables.md) have the result.
+[Whole nodes](../runs/a-million-tables.md) were run too.
 
 - **Shares are a chain.** A commit charged four tree maps by namespace. While a budget is under half full nobody can be over a share, so only its sum is read. A charge is one small node, and a thousand are added up at once.
 - **A renewal leaves the order of expiry alone.** The tree says when to look at a claim, and a look that finds it renewed sets the next. Each claim has exactly one entry, so no traffic can grow the tree.

@@ -28,6 +28,26 @@ The nodes were saturated before any fault, with a cut p99 of 500 ms and 12,000 t
 
 Heaps of 12 GiB held the million with the heap's guard and backups on. Making them, each with a claim and a publish, took 240 s.
 
+## Restarts at `9280c0fe`
+
+The same machine and command, with 200,000 tables, one run. The nodes saved 33,000 to 38,000 commits a second through both faults. No cut failed and no answer was wrong, but the cut p99 was 430 ms throughout.
+
+| Seconds from its start | Found | Target |
+|---|--:|--:|
+| A killed voter has loaded its snapshot, by the logs | 3.6 | |
+| It serves | **19.0** | 4, missed |
+| An emptied voter has fetched and loaded 0.9 GB, and is cleared | 8 | |
+| It serves | **26.0** | 15, missed |
+
+Main files were 28 to 42 MB. A million tables were not run again.
+
+**Catching up is now most of the wait.** We did not profile it. By arithmetic the voter starts some 300,000 commits behind, and applies about 56,000 a second while 36,000 more arrive.
+That is 18 µs each, in a cold JVM whose port opens after two seconds to 6,000 clients. Try keeping them away until it has caught up, and a shorter rest between snapshots.
+
+With `workloads/majority-restart.json`, cuts and commits were back 1.4 s after the restart, and with `majority-restart-crowd.json` 1.1 s. The target is 2.5. Each is one run of 42 s, side by side on 16 cores each, and the second was void, since its generator sent late.
+
+`FleetCost` was to run on that machine too, but making a million tables took longer than the 100 s that we gave it. So it has only figures from a busy host.
+
 ## Faults
 
 `fedcat torture --idle-tables N` found no violation: seed 1 with 60,000 tables and 13 faults before the layers, and seed 2 with 70,000 and 20 faults at `69309e79`. With 100,000 its heaps of 1 GiB refused the tables as `over_budget`, before any fault.
