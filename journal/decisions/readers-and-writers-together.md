@@ -23,7 +23,8 @@ We suspected `MoverRateLimiter`. It is not the cause on the Estate, whose commit
 
 `MoverRateLimiter` seems to have capped `commits.json`, by the code and a unit test. Each fold takes a cut, so from some 24,000 hand-offs a second the workers' own cuts made the catalog "busy". The limiter had counted nothing until then,
 took the steady rate for a burst, and held it back until the cuts fell off again. The new code saved 45,553 a second at a p99 of 152 ms, with a quarter of the leader idle, against 48,750 for `3e28f9b0` and 41,179 for ZooKeeper.
-It now counts movers all the time.
+It now counts movers all the time. Three voters of two cores then saved **58,838** a second, at a p99 of 36 ms, with some further gains of the state machine.
+That is 1.2 times `3e28f9b0` and 1.4 times ZooKeeper, from another VM and not in turn, so **twice either is missed**. The leader used these cores: loops 0.66, applying 0.47, peers 0.23. The workload has only 1,024 requests under way, so the time for one sets the rate.
 On one voter of two cores, where the generator was the limit, that changed nothing: 42,637 a second before, 41,563 after, and 32,250 for `3e28f9b0`, at 32, 34 and 41 µs of the node for each.
 
 | The Estate | JDK and collector | Loops | Commits/s | Refused | Publish lag p99, s | Cut p50; p99, ms |
@@ -36,7 +37,8 @@ On one voter of two cores, where the generator was the limit, that changed nothi
 | † | 25, generational Shenandoah | 4 | 26,226 | 553 | 1.1 | 167; 1,130 |
 | With three faults† | 25, G1 with 4 GiB young | 3 | 32,688 | not noted | 3.8 | 100; 3,342 |
 
-All seven still had the second cause. A publisher that lags merges its periods, so fewer than 36,000 are saved even when none is refused.
+All seven still had the second cause. Without it, `estate-restarts.json` saved 35,000 to 38,000 commits a second and failed no cut, at a p99 of 430 ms.
+ A publisher that lags merges its periods, so fewer than 36,000 are saved even when none is refused.
 
 ## A place in line
 
