@@ -350,6 +350,8 @@ any kind. All were fixed, except for the README's [known issues](../docs/known-i
 
 ## Decisions and measurements
 
+- [Decode a record before it is published](decisions/decode-before-publishing.md)
+- [What the workers could do before that](runs/workers-before-segments.md)
 - [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md)
 - [A cut names its dead origins](decisions/dead-origins.md)
 - [From a Kafka record to Parquet](decisions/log-to-parquet.md)

@@ -15,6 +15,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -41,10 +42,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,8 +136,16 @@ class SegmentsIT extends OnOneTable {
         assertThat(unpublished).hasSize(1);
 
         publish(40);
-        assertThat(coverOfANewReader().files())
-                .extracting(CachedFile::name)
+        Table table = shipments.table();
+        LaneBounds log = table.source(LOG).lanes();
+        LaneVector refusedEnds = LaneVector.of(
+                LongStream.of(log.start().toArray()).map(start -> start + 25).toArray());
+        Table upToThose = table.with(
+                table.source(LOG).with(new LaneBounds(log.start(), refusedEnds, log.revision(), log.identity())));
+        TableCache cache = shipments.stores().cache(table);
+        assertThat(cache.available(table).gaps()).isEmpty();
+        assertThat(cache.available(upToThose).pieces())
+                .extracting(piece -> piece.file().name())
                 .hasSize(1)
                 .doesNotContainAnyElementsOf(unpublished);
     }
@@ -214,7 +225,7 @@ class SegmentsIT extends OnOneTable {
     void aHandOffFromSegmentsNoticesALogThatWasReplaced() throws IOException {
         publish(100);
         Path log = Path.of(shipments.table().source(LOG).location());
-        Files.move(log, log.resolveSibling("gone"));
+        Files.writeString(log.resolve("identity"), UUID.randomUUID().toString());
 
         try (Stores stores = new Stores()) {
             WorkerContext context = WorkerContext.of(shipments.client(), stores, shipments.name(), "mover");
@@ -234,6 +245,8 @@ class SegmentsIT extends OnOneTable {
             asked.incrementAndGet();
             return real;
         };
+        collector.collect(retention);
+        publish(100);
         collector.collect(retention);
         assertThat(cache().listHeads()).hasSize(1);
         assertThat(asked).as("the segment's last version is not noted yet").hasValue(0);

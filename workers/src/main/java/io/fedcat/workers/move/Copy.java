@@ -39,6 +39,7 @@ final class Copy {
     private final List<LaneRange> copied = new ArrayList<>();
     private long rows;
     private boolean cutShort;
+    private String from = "";
 
     Copy(
             Turn turn,
@@ -95,6 +96,7 @@ final class Copy {
     void takeFromCache(CachedPlan plan) {
         copied.addAll(planned);
         rows = plan.rows();
+        from = " from the cache";
         turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
     }
 
@@ -167,7 +169,7 @@ final class Copy {
             // If the level rises before the commit, that is refused, and the next round counts them.
             skipped = 0;
         }
-        String what = "%d rows to '%s'".formatted(rows, destination);
+        String what = "%d rows%s to '%s'".formatted(rows, from, destination);
         turn.report(Step.COPIED, rows, what);
         HandOff handOff =
                 new HandOff(table.name(), columns.source(), turn.token(), columns.schemaId(), copied, into, skipped);

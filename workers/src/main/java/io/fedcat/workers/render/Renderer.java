@@ -8,6 +8,8 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,14 +22,23 @@ public final class Renderer extends Worker {
 
     private final TableClient catalog;
     private Set<String> reportedMisfits = Set.of();
+    private long beganAtNanos;
 
     public Renderer(WorkerContext context, Duration every) {
         super(context, every);
         this.catalog = new TableClient(context);
     }
 
+    /** A round's own time counts, or every query would read that much more from the stores. */
+    @Override
+    public Duration pause() {
+        Duration left = super.pause().minusNanos(System.nanoTime() - beganAtNanos);
+        return Collections.max(List.of(left, super.pause().dividedBy(4)));
+    }
+
     @Override
     public boolean round() {
+        beganAtNanos = System.nanoTime();
         Table table = catalog.table();
         TableCache.Progress progress = context.stores().cache(table).render(table, catalog::level);
         if (progress.files() > 0) {

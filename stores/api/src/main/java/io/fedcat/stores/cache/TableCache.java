@@ -168,18 +168,27 @@ public final class TableCache {
         Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER);
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
+        if (!busy.isEmpty() && rendering.progress().files() > 0) {
+            // A busy log's merge may take a second, for which the row store's new files should not wait.
+            publish(table, chunks, covers, level);
+        }
         covers = rendering.run(
                 covers,
                 cover -> busy.contains(cover.source().name()) && SegmentMerges.suit(table, cover.source())
                         ? SegmentMerges.of(cover)
                         : RenderPlan.toMerge(cover),
                 Integer.MAX_VALUE);
+        publish(table, chunks, covers, level);
+        return rendering.progress();
+    }
+
+    private static void publish(
+            Table table, KnownChunks chunks, List<SourceCover> covers, Supplier<FormatLevel> level) {
         chunks.settle(
                 table.changedAt(),
                 covers.stream().flatMap(SourceCover::chunks).toList(),
                 true,
                 () -> level.get().has(FormatLevel.LEVEL_12));
-        return rendering.progress();
     }
 
     /** Waits for the work in the background, so that nothing is written once the stores are closed. */
