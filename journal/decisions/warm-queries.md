@@ -79,6 +79,9 @@ That gain was not timed apart, and it may be part of why planning is slow.
 
 The first two rows have the reused DuckDB, the remembered checks and the shared copies, which were not timed apart. By the first table, the reuse alone is worth 67 ms and the I/O threads about 20.
 
+With the new file format and all of these changes, eight clients got 41 queries a second on the four cores, and 64 got 40, none refused. Plain DuckDB got 80 and 65. So on a table this small the target of 80% is missed:
+a query's fixed 30 ms are over half of DuckDB's whole cost. The runners took 20 s to warm up there. One runner stayed at 384 to 403 MB, and its copies at 219 MB, over 5,500 queries in three minutes.
+
 ## The whole scenario
 
 Single runs of `bench-queries tidewater` at 18370fec, on 32 cores of their own, for 25 to 40 s after 25 to 35 s. The host was somewhat contended in all but the run with delays. None of 267,000 answers was wrong.
@@ -94,7 +97,7 @@ Single runs of `bench-queries tidewater` at 18370fec, on 32 cores of their own, 
 
 **All of these are missed, but for the freshness with delays.** The steady run had one stall of 6 s, which held up the front too, and whose cause was not found. It is all of that run's p95.
 
-- Eight clients got 91 queries a second at rest, where plain DuckDB got 84. Under the events they got 34 against 107, which misses 60%, and the server used only 13 cores. Sixty-four clients were not run.
+- Eight clients got 91 queries a second at rest, where plain DuckDB got 84. Under the events they got 34 against 107, which misses 60%, and the server used only 13 cores. Sixty-four clients were not run there.
 - After a kill of the server, new events were hidden for 13 s, and the last answer over its target came at 29 s. A frozen server was not run.
 - The runners grew from 3.6 to 5.8 GB within the steady run, and from 3.7 to 3.9 GB in two others. No run lasted 15 minutes, so flat memory and disk are not shown.
 
