@@ -1,5 +1,6 @@
 package io.fedcat.statements;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,15 +14,19 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.purge.Purge;
 import io.fedcat.workers.render.Renderer;
 import io.fedcat.workers.turn.Patience;
+import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -214,15 +219,48 @@ class StatementsIT {
 
         move("log");
         move("rows");
+        purgeUntilComplete();
+
+        assertThat(secretsInFiles()).isZero();
+        assertEqual(sql);
+    }
+
+    @Test
+    void aPurgeErasesWhatACorrectionInPlaceDeleted() throws SQLException {
+        new Renderer(context(), Duration.ZERO).drain();
+        new Corrector(context(), "rows").apply(List.of(Correction.deletion(Map.of("id", 117L))));
+        inModel("DELETE FROM port.loads WHERE id = 117");
+
+        purgeUntilComplete();
+
+        assertThat(secretsInFiles()).as("only the two rows that live").isEqualTo(2);
+        assertEqual("the purge");
+    }
+
+    @Test
+    void aDeletedRecordThatDoesNotFitStopsNobody() throws SQLException {
+        Table table = new TableClient(context()).table();
+        stores.log(table, table.source("log")).append(0, List.of("{\"id\": 999, \"kg\": \"heavy\"}".getBytes(UTF_8)));
+        ingest("log", 300);
+        inModel("INSERT INTO port.loads (id, status, kg) SELECT i, 'secret-' || i, i % 7 FROM range(300, 400) t(i)");
+        assertThatThrownBy(() -> assertEqual("a bad record")).hasStackTraceContaining("does not fit");
+
+        statements.execute("DELETE FROM port.loads WHERE id = 999");
+
+        assertEqual("its deletion");
+        move("log");
+        purgeUntilComplete();
+        assertEqual("the move");
+    }
+
+    private void purgeUntilComplete() {
+        Purge purge = new Purge(context());
         Purge.Report report = purge.round();
         for (Patience patience = new Patience(Duration.ofMinutes(1)); !report.isComplete() && patience.pause(); ) {
             report = purge.round();
         }
-
         assertThat(report.waiting()).isEmpty();
         assertThat(report.stuck()).isEmpty();
-        assertThat(secretsInFiles()).isZero();
-        assertEqual(sql);
     }
 
     private long secretsInFiles() throws SQLException {

@@ -96,6 +96,23 @@ class EditorIT extends OnOneTable {
     }
 
     @Test
+    void aKeyThatIsInSeveralStoresIsDeletedInAll() {
+        Editor editor = new Editor(shipments.context("editor"));
+        editor.apply(() -> {
+            Table table = shipments.table();
+            RowChanges.Builder twin = new RowChanges.Builder(table, table.changedAt());
+            TableScan.of(table).rows(shipments.stores()).toList().stream()
+                    .filter(row -> Long.valueOf(101).equals(row.values().get(0)))
+                    .forEach(row -> twin.add(row.values()));
+            return twin.build();
+        });
+
+        assertThat(correct(List.of(deletion(101)))).isEmpty();
+
+        assertThat(shipments.scan(shipments.table())).hasSize(299).doesNotContainKey(101L);
+    }
+
+    @Test
     void aKeyThatIsNowhereEditsNothing() {
         assertThat(correct(List.of(setStatus(101, "in place"), deletion(999)))).containsExactly(deletion(999));
 

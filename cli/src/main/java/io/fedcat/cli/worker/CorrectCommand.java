@@ -53,7 +53,8 @@ public final class CorrectCommand extends StoreCommand {
     @Option(
             names = "--source",
             paramLabel = "NAME",
-            description = "The row store to look in first. Default: the table's only one.")
+            description =
+                    "A row store to look in first. If it has all the keys, their rows in other stores stay as they are.")
     @Nullable
     String source;
 
@@ -67,8 +68,10 @@ public final class CorrectCommand extends StoreCommand {
         List<Correction> corrections = corrections();
         Table now = now();
         boolean hasRowStore = source != null || now.sources().stream().anyMatch(some -> some.kind() == SourceKind.ROWS);
-        List<Correction> missed = new TableCorrector(context, hasRowStore ? source(now, SourceKind.ROWS, source) : null)
-                .apply(corrections);
+        TableCorrector corrector =
+                new TableCorrector(context, hasRowStore ? source(now, SourceKind.ROWS, source) : null);
+        List<Correction> missed =
+                source == null ? corrector.apply(corrections) : corrector.applyToRowStoreFirst(corrections);
         int saved = corrections.size() - missed.size();
         print(new Corrected(saved, missed), "Saved %d of %d corrections.".formatted(saved, corrections.size()));
         missed.forEach(correction -> note("missed " + correction.key()));

@@ -48,7 +48,9 @@ public final class PurgeCommand extends StoreCommand {
         lines.add(
                 report.isComplete()
                         ? "Erased %s, as far as fedcat reaches.".formatted(Text.count(report.rows(), "dead row"))
-                        : "Some of %s are still stored.".formatted(Text.count(report.rows(), "dead row")));
+                        : report.rows() == 0
+                                ? "Some corrected rows are still stored."
+                                : "Some of %s are still stored.".formatted(Text.count(report.rows(), "dead row")));
         report.stuck().forEach(what -> lines.add("stuck: " + what));
         report.waiting().forEach(what -> lines.add("waiting: " + what));
         report.unreachable().forEach(what -> lines.add("out of reach: " + what));

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * What a batch of corrections does to the rows with their keys, in all of a table's own stores.
  *
  * @param missed the places of the corrections that find no row
- * @param isInRowStore whether all the rows that they do find are in one given row store
+ * @param elsewhere the places of those that find a row outside one given row store
  */
-record KeyedRows(RowChanges changes, BitSet missed, boolean isInRowStore) {
+record KeyedRows(RowChanges changes, BitSet missed, BitSet elsewhere, boolean hasRepeatedKey) {
     /** Beyond this, only the range of the keys rules files out. */
     private static final int MAX_COMPARED_KEYS = 256;
 
@@ -51,7 +51,8 @@ record KeyedRows(RowChanges changes, BitSet missed, boolean isInRowStore) {
         RowChanges.Builder changes = new RowChanges.Builder(table, version);
         BitSet missed = new BitSet();
         missed.set(0, edits.size());
-        boolean isInRowStore = true;
+        BitSet elsewhere = new BitSet();
+        boolean hasRepeatedKey = false;
         List<Column> keys =
                 table.schema().columns().stream().filter(Column::key).toList();
         List<Integer> keyPlaces =
@@ -61,7 +62,11 @@ record KeyedRows(RowChanges changes, BitSet missed, boolean isInRowStore) {
             boolean deleted = false;
             for (int place : requireNonNull(placesByKey.get(
                     comparable(keyPlaces.stream().map(values::get).toList())))) {
+                if (!found.source.equals(rowStore)) {
+                    elsewhere.set(place);
+                }
                 if (!deleted) {
+                    hasRepeatedKey |= !missed.get(place);
                     missed.clear(place);
                     edits.get(place).set().forEach(values::set);
                     deleted = edits.get(place).delete();
@@ -71,9 +76,12 @@ record KeyedRows(RowChanges changes, BitSet missed, boolean isInRowStore) {
             if (!deleted) {
                 changes.add(values);
             }
-            isInRowStore &= found.source.equals(rowStore);
         }
-        return new KeyedRows(changes.build(), missed, isInRowStore);
+        return new KeyedRows(changes.build(), missed, elsewhere, hasRepeatedKey);
+    }
+
+    boolean isInRowStore() {
+        return elsewhere.isEmpty();
     }
 
     /** It reads only the keys of a split, unless one is wanted. */

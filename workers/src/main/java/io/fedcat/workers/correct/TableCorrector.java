@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,23 +29,70 @@ public final class TableCorrector {
             "the table has no row with this key that could be changed. Rows outside the row store"
                     + " can be changed only with the privilege edit, at format level 12, in a table with a file store, and not in attached history";
 
+    private static final Function<BitSet, List<Change>> NOTHING = missed -> List.of();
+
     private final WorkerContext context;
     private final @Nullable String rowStore;
 
-    /** @param rowStore where to look first, if the table has one */
+    /** @param rowStore where rows can be corrected in place, if the table has one */
     public TableCorrector(WorkerContext context, @Nullable String rowStore) {
         this.context = context;
         this.rowStore = rowStore;
     }
 
-    /** As {@link Corrector#apply(List)}. */
+    /** As {@link Corrector#apply(List)}, for every row that has one of the keys. So it reads the keys of the whole table. */
     public List<Correction> apply(List<Correction> corrections) {
-        return apply(corrections, missed -> List.of()).stream()
-                .mapToObj(corrections::get)
-                .toList();
+        return at(applyEverywhere(corrections), corrections);
     }
 
-    /** As {@link Corrector#apply(List, Function)}. */
+    /** If the row store has all the keys, this looks no further. That is quicker, and leaves their rows in other stores as they are. */
+    public List<Correction> applyToRowStoreFirst(List<Correction> corrections) {
+        return at(apply(corrections, NOTHING), corrections);
+    }
+
+    private static List<Correction> at(BitSet places, List<Correction> corrections) {
+        return places.stream().mapToObj(corrections::get).toList();
+    }
+
+    private BitSet applyEverywhere(List<Correction> corrections) {
+        Limits.atMost("corrections in a batch", corrections.size(), Corrector.MAX_CORRECTIONS);
+        TableClient catalog = new TableClient(context);
+        if (rowStore == null || !catalog.level().has(FormatLevel.LEVEL_12)) {
+            return apply(corrections, NOTHING);
+        }
+        Corrector inPlace = new Corrector(context, rowStore);
+        KeyedRows found = find(corrections);
+        if (catalog.table().editStore().isEmpty()) {
+            return without(found.elsewhere(), inPlace, corrections);
+        }
+        // Of a key with several rows, one could move on unnoticed.
+        Optional<BitSet> missed = found.isInRowStore() && !found.hasRepeatedKey()
+                ? unlessMissing(inPlace, corrections, found.missed(), NOTHING)
+                : Optional.empty();
+        try {
+            return missed.orElseGet(() -> edit(found, corrections, NOTHING));
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            return without(found.elsewhere(), inPlace, corrections);
+        }
+    }
+
+    /** Those that are left out count as missed. */
+    private static BitSet without(BitSet leftOut, Corrector inPlace, List<Correction> corrections) {
+        List<Integer> places = IntStream.range(0, corrections.size())
+                .filter(place -> !leftOut.get(place))
+                .boxed()
+                .toList();
+        BitSet missed = new BitSet();
+        missed.or(leftOut);
+        inPlace.apply(places.stream().map(corrections::get).toList(), NOTHING).stream()
+                .forEach(place -> missed.set(places.get(place)));
+        return missed;
+    }
+
+    /** As {@link Corrector#apply(List, Function)}, and looks only as far as {@link #applyToRowStoreFirst}. */
     BitSet apply(List<Correction> corrections, Function<BitSet, List<Change>> alongside) {
         Limits.atMost("corrections in a batch", corrections.size(), Corrector.MAX_CORRECTIONS);
         if (rowStore == null) {

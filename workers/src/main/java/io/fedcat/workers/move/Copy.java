@@ -9,6 +9,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.PastDeadMisfits;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Copy {
     private final Turn turn;
     private final Table table;
+    private final Stores stores;
     private final LaneStore store;
     private final Projection columns;
     private final List<LaneRange> planned;
@@ -45,11 +48,13 @@ final class Copy {
             Turn turn,
             Table table,
             Source source,
+            Stores stores,
             LaneStore store,
             List<LaneRange> planned,
             BiConsumer<RecordFailure, StoreException> onStop) {
         this.turn = turn;
         this.table = table;
+        this.stores = stores;
         this.store = store;
         this.columns = Projection.all(table, source);
         this.planned = planned;
@@ -119,7 +124,7 @@ final class Copy {
 
         Reading(LaneRange range) {
             this.range = range;
-            this.batches = store.batches(range, columns);
+            this.batches = PastDeadMisfits.of(stores, table, columns, range, store.batches(range, columns));
         }
 
         @Override

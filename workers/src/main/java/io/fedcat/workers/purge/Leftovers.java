@@ -13,6 +13,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
@@ -39,6 +40,7 @@ final class Leftovers {
     private final Table table;
     private final Retention retention;
     private final DeadSet dead;
+    private final Corrected corrected;
     private final Set<String> clean;
     private final List<String> waiting = new ArrayList<>();
     private final List<String> stuck = new ArrayList<>();
@@ -48,7 +50,8 @@ final class Leftovers {
     private boolean isInLanes;
 
     /** @param clean the paths of the files that are known to hold none of the rows. It gains those that are found to. */
-    Leftovers(Stores stores, Table table, Retention retention, DeadSet dead, Set<String> clean) {
+    Leftovers(Stores stores, Table table, Retention retention, DeadSet dead, Corrected corrected, Set<String> clean) {
+        this.corrected = corrected;
         this.stores = stores;
         this.table = table;
         this.retention = retention;
@@ -62,6 +65,9 @@ final class Leftovers {
         sources(SourceKind.ROWS).forEach(this::searchRows);
         isInLanes = !waiting.isEmpty() || !stuck.isEmpty();
         sources(SourceKind.FILES).forEach(this::searchFiles);
+        if (corrected.version() > 0) {
+            searchCorrected();
+        }
         Stream.concat(
                         retention.stores().stream()
                                 .filter(store -> store.tableId() == table.id())
@@ -79,7 +85,8 @@ final class Leftovers {
         }
         unreachable.add(
                 "copies outside the stores, such as their backups, a bucket's older versions, exports, the inboxes' files and the SQL servers' local copies, are not searched");
-        return new Purge.Report(dead.size(), List.copyOf(waiting), List.copyOf(stuck), List.copyOf(unreachable));
+        return new Purge.Report(
+                dead.size(), List.copyOf(waiting), stuck.stream().distinct().toList(), List.copyOf(unreachable));
     }
 
     private Stream<Source> sources(SourceKind kind) {
@@ -139,9 +146,28 @@ final class Leftovers {
             noteKept(source);
         }
         unreachable.add(
-                ("the database of '%s' may keep erased rows in its free pages and its own log. Rows that a correction deleted there are"
-                                + " erased by the collector, and are not searched for")
-                        .formatted(source.name()));
+                "the database of '%s' may keep erased rows in its free pages and its own log".formatted(source.name()));
+    }
+
+    private void searchCorrected() {
+        if (retention.horizon() < corrected.version() || retention.paused()) {
+            waiting.add(
+                    "the row store holds what corrections replaced until the horizon has passed. It is at version %d, and the last one was at %d"
+                            .formatted(retention.horizon(), corrected.version()));
+        }
+        sources(SourceKind.ROWS).forEach(this::noteKept);
+        long cached = TableCache.homeOf(table)
+                .map(home -> corrected.eraseFromCache(
+                        stores, table, stores.files(table, home).cache(), retention.horizon()))
+                .orElse(0L);
+        if (cached > 0) {
+            waiting.add("%d cached files may hold what corrections replaced until the horizon has passed"
+                    .formatted(cached));
+        }
+        sources(SourceKind.LOG)
+                .forEach(log -> unreachable.add(
+                        "the log '%s' has the first form of rows that were corrected in the row store, until it loses those records"
+                                .formatted(log.name())));
     }
 
     private void noteShown(Source source, long rows) {

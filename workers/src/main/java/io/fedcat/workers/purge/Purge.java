@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Erases the bytes of the rows that were dead when it began. Each {@link #round} does what can be done now, and then looks into the stores
+ * Erases the bytes of the rows that were dead when it began, and what corrections in place had replaced by then. Each {@link #round} does what can be done now, and then looks into the stores
  * themselves for what is left.
  */
 public final class Purge {
@@ -44,6 +45,7 @@ public final class Purge {
     private final TableClient catalog;
     private final Table first;
     private final DeadSet dead;
+    private final Corrected corrected;
     private final Collector collector;
     private final Map<String, Folder> folders = new HashMap<>();
 
@@ -55,6 +57,8 @@ public final class Purge {
         this.catalog = new TableClient(context);
         this.first = catalog.table();
         this.dead = context.stores().deadRows().of(first);
+        this.corrected =
+                new Corrected(catalog.rowCounts().map(RowCounts::correctedAt).orElse(0L));
         this.collector = new Collector(context, Duration.ZERO);
     }
 
@@ -67,11 +71,12 @@ public final class Purge {
                                     context, name, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES, false, DeadShare.ANY))
                     .drain();
         }
-        collector.drain();
+        // It is read first, so that the collector has gone by a horizon at least as far on.
         Retention retention = catalog.retention();
+        collector.drain();
         try (HeldCut held = CutSource.newest(context.client()).take(List.of(context.table()))) {
             Table table = requireSame(held.cut().table(context.table()));
-            return new Leftovers(context.stores(), table, retention, dead, clean).report();
+            return new Leftovers(context.stores(), table, retention, dead, corrected, clean).report();
         }
     }
 

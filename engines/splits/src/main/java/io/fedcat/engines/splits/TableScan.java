@@ -17,6 +17,7 @@ import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.PastDeadMisfits;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.OriginColumns;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -217,10 +219,15 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             return stores.files(table, source).batches(ofFile.file(), projection);
         }
         if (split instanceof Split.OfLanes lanes) {
+            Function<LaneRange, BatchReader> fetched =
+                    stores.lanes(table, source).prefetch(lanes.ranges(), projection);
             return BatchReader.concat(
-                    lanes.ranges(), stores.lanes(table, source).prefetch(lanes.ranges(), projection));
+                    lanes.ranges(),
+                    range -> PastDeadMisfits.of(stores, table, projection, range, fetched.apply(range)));
         }
-        return stores.lanes(table, source).batches(((Split.OfLane) split).range(), projection);
+        LaneRange range = ((Split.OfLane) split).range();
+        return PastDeadMisfits.of(
+                stores, table, projection, range, stores.lanes(table, source).batches(range, projection));
     }
 
     /** For an engine's own reader of Parquet, which must find each column by its {@link #fieldId}. */

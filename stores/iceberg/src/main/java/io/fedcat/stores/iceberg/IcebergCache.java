@@ -213,6 +213,12 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
+    public long versionOf(String fileName) {
+        Matcher name = NAME.matcher(fileName);
+        return name.matches() ? Long.parseLong(name.group(2)) : 0;
+    }
+
+    @Override
     public boolean hasFile(String name) {
         try {
             return io.newInputFile(files + name).exists();

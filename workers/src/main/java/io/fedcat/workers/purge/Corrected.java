@@ -1,0 +1,52 @@
+package io.fedcat.workers.purge;
+
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.Cover;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The rows that corrections in place have deleted or replaced. Nothing lists them, so a purge goes by versions: the collector erases them from
+ * the row store once the horizon has passed, and a cached file from before may hold them unless a later cut reads all of it.
+ */
+final class Corrected {
+    private final long version;
+    private final Set<String> current = new HashSet<>();
+
+    /** By cached file, a version that was seen not to read all of it. */
+    private final Map<String, Long> outdatedAt = new HashMap<>();
+
+    /** @param version of the table's last correction in place, or 0 */
+    Corrected(long version) {
+        this.version = version;
+    }
+
+    long version() {
+        return version;
+    }
+
+    /** Deletes the suspect cached files that no retained cut reads whole, and counts the others. */
+    long eraseFromCache(Stores stores, Table table, CacheDirectory cache, long horizon) {
+        List<String> earlier = cache.listFiles().keySet().stream()
+                .filter(name -> name.endsWith(".parquet") && cache.versionOf(name) < version)
+                .toList();
+        if (earlier.isEmpty()) {
+            return 0;
+        }
+        stores.cache(table).available(table).pieces().stream()
+                .filter(Cover.Piece::whole)
+                .forEach(piece -> current.add(piece.file().name()));
+        Map<Boolean, List<String>> due = earlier.stream()
+                .filter(name -> !current.contains(name))
+                .collect(Collectors.partitioningBy(
+                        name -> outdatedAt.computeIfAbsent(name, first -> table.changedAt()) <= horizon));
+        cache.deleteFiles(due.getOrDefault(true, List.of()));
+        return due.getOrDefault(false, List.of()).size();
+    }
+}
