@@ -31,6 +31,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
@@ -186,6 +187,10 @@ public final class TableCommand extends CatalogCommand {
                 notice,
                 table -> {
                     requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
+                    if (truncated != null && !table.edits().equals(Edits.NONE)) {
+                        note(
+                                "warning: the table has been edited. A record that those lanes still have from before enters again even if it was deleted or updated, so repeat those statements");
+                    }
                     return new AttachSource(
                             name,
                             table.schema().id(),

@@ -29,8 +29,6 @@ public final class TableCorrector {
             "the table has no row with this key that could be changed. Rows outside the row store"
                     + " can be changed only with the privilege edit, at format level 12, in a table with a file store, and not in attached history";
 
-    private static final Function<BitSet, List<Change>> NOTHING = missed -> List.of();
-
     private final WorkerContext context;
     private final @Nullable String rowStore;
 
@@ -47,7 +45,7 @@ public final class TableCorrector {
 
     /** If the row store has all the keys, this looks no further. That is quicker, and leaves their rows in other stores as they are. */
     public List<Correction> applyToRowStoreFirst(List<Correction> corrections) {
-        return at(apply(corrections, NOTHING), corrections);
+        return at(apply(corrections, missed -> List.of()), corrections);
     }
 
     private static List<Correction> at(BitSet places, List<Correction> corrections) {
@@ -58,7 +56,7 @@ public final class TableCorrector {
         Limits.atMost("corrections in a batch", corrections.size(), Corrector.MAX_CORRECTIONS);
         TableClient catalog = new TableClient(context);
         if (rowStore == null || !catalog.level().has(FormatLevel.LEVEL_12)) {
-            return apply(corrections, NOTHING);
+            return apply(corrections, missed -> List.of());
         }
         Corrector inPlace = new Corrector(context, rowStore);
         KeyedRows found = find(corrections);
@@ -66,11 +64,11 @@ public final class TableCorrector {
             return without(found.elsewhere(), inPlace, corrections);
         }
         // Of a key with several rows, one could move on unnoticed.
-        Optional<BitSet> missed = found.isInRowStore() && !found.hasRepeatedKey()
-                ? unlessMissing(inPlace, corrections, found.missed(), NOTHING)
+        Optional<BitSet> done = found.isInRowStore() && !found.hasRepeatedKey()
+                ? unlessMissing(inPlace, corrections, found.missed(), missed -> List.of())
                 : Optional.empty();
         try {
-            return missed.orElseGet(() -> edit(found, corrections, NOTHING));
+            return done.orElseGet(() -> edit(found, corrections, missed -> List.of()));
         } catch (CatalogException e) {
             if (e.code() != ErrorCode.FORBIDDEN) {
                 throw e;
@@ -87,7 +85,7 @@ public final class TableCorrector {
                 .toList();
         BitSet missed = new BitSet();
         missed.or(leftOut);
-        inPlace.apply(places.stream().map(corrections::get).toList(), NOTHING).stream()
+        inPlace.apply(places.stream().map(corrections::get).toList(), others -> List.of()).stream()
                 .forEach(place -> missed.set(places.get(place)));
         return missed;
     }
