@@ -44,7 +44,7 @@ import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Measures how long one principal waits for small cuts and commits while another, which may only read, asks a secured
- * node for costly cuts as fast as it can. journal/sharing-an-event-loop.md says how to run it.
+ * node for costly cuts as fast as it can. journal/decisions/sharing-an-event-loop.md says how to run it.
  */
 public final class CostlyNeighbour {
     private static final int CONNECTIONS = 16;

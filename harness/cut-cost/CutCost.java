@@ -25,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Measures the processor time that an unsecured node spends on a cut, in each form. Every form gets the same clients and
- * the same rate. What the node spends without readers is subtracted. journal/json-cuts.md says how to run it.
+ * the same rate. What the node spends without readers is subtracted. journal/decisions/json-cuts.md says how to run it.
  */
 public final class CutCost {
     private static final int CLIENTS = 400;

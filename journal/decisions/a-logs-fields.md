@@ -1,5 +1,7 @@
 # A log's fields say how to read them
 
+Date: 2027-01-08. Area: catalog. Status: decided.
+
 ## The problem, and how we knew
 
 Tried as a new user would, fedcat refused epoch milliseconds, Debezium's dates and decimals, arrays and Protobuf. It ignored keys and headers, one mapped column demanded all, and one tombstone failed `count(*)`.

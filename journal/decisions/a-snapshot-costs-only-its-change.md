@@ -1,5 +1,7 @@
 # A snapshot costs only its change
 
+Date: 2027-01-08. Area: queries. Status: decided.
+
 > **Question.** How can `loadTable` answer 1,000 times a second at a p99 of 50 ms, and never be stale, while the table changes about ten times a second?
 >
 > **Choice.** For a busy table the front searches the stores in the background. A caller waits only for the rows that are new, and for one round of uploads.

@@ -1,5 +1,7 @@
 # Decode a record before it is published
 
+Date: 2027-01-08. Area: workers. Status: decided.
+
 > **Question.** At 400,000 events a second, how can a fresh cut be as quick to query as files?
 > **Choice.** A busy log's publisher decodes each round's records, writes them as a Parquet segment and a small head, and then publishes. Merges and hand-offs copy row groups. Pools share the lanes.
 > **Deciding number.** On 32 cores the pool and a front cost 8.5 to 10.9 s of processor time for a million events. They cost 26 to 29 before, the target is 8, and the roofline 3.6.
@@ -43,7 +45,7 @@ The collector reads no head. It deletes those of one listing in its next pass, a
 
 ## The shape of files
 
-[The earlier plan](../decode-once.md) regrouped files by lane, since movers took 16 lanes at a time. That decodes every row again. Now a file is a stretch of time in all lanes, a merge copies row groups,
+[The earlier plan](decode-once.md) regrouped files by lane, since movers took 16 lanes at a time. That decodes every row again. Now a file is a stretch of time in all lanes, a merge copies row groups,
 and a hand-off takes the oldest whole files of all lanes. These are counts from `RenderPlanTest`, which follows the real plans for 180 s on 256 lanes, with a hand-off every 30 s.
 
 | Plan | Events a second, and `leave` | Copies of a row in the cache | Most files in a cover | Rows copied after a hand-off |

@@ -2,7 +2,7 @@
 
 Date: 2027-01-08. Area: catalog. Status: in use.
 
-It fixes D11 (starved voters elect again and again) and [N183](../distant-voters-elect-for-ever.md) (so do distant ones).
+It fixes D11 (starved voters elect again and again) and [N183](../bugs/catalog/distant-voters-elect-for-ever.md) (so do distant ones).
 
 ## The problem
 

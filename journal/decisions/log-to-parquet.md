@@ -1,5 +1,7 @@
 # From a Kafka record to Parquet
 
+Date: 2027-01-08. Area: stores. Status: decided.
+
 ## The problem, and how we knew
 
 A profile of Tidewater's scenario gave the way from a topic to Parquet 8 to 10 processor seconds for a million JSON events of 200 bytes. Iceberg's Kafka Connect sink took 10.3.

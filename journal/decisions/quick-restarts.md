@@ -4,7 +4,7 @@ Date: 2027-01-08. Area: catalog. Status: in use.
 
 ## The problem
 
-Since [the fix of N150](../a-leader-that-went-wrong-served-until-the-next-comparison.md), a leader reveals nothing until a majority has applied it. So after a majority restarts, all wait for one of them to start and to replay its log, of up to 200,000 requests.
+Since [the fix of N150](../bugs/catalog/a-leader-that-went-wrong-served-until-the-next-comparison.md), a leader reveals nothing until a majority has applied it. So after a majority restarts, all wait for one of them to start and to replay its log, of up to 200,000 requests.
 `workloads/majority-restart.json` kills both followers for two seconds at 5,000 commits a second. Cuts and commits came back 5 to 8 s after the restart, and the target is 2.5.
 
 Removing that wait, or timing it out, would reopen N150. We did not touch it.
@@ -51,4 +51,4 @@ The figures of the result are in [performance.md](../runs/speed-at-7ca8048.md#wh
 ## Wrong guesses
 
 - Three runs with ten clients had gaps of 3.61 s, and three with 2,500 of 4.7 to 4.8. We took those for multiples of the read barrier's 1.2 s, and looked for a read that was never woken. There was none.
-- [An earlier trial](../restarting.md#restarting-in-a-crowd) had closed the port for up to 30 s, and was removed because clients gained little and probes went unanswered. Then a replay took 11 s. Once it takes under one, the crowd is most of what is left, and two seconds are enough.
+- [An earlier trial](restarting.md#restarting-in-a-crowd) had closed the port for up to 30 s, and was removed because clients gained little and probes went unanswered. Then a replay took 11 s. Once it takes under one, the crowd is most of what is left, and two seconds are enough.

@@ -3,7 +3,7 @@
 Date: 2027-01-08. Area: stores. Status: in use.
 
 **The problem (A33).** Two catalogs read one topic, and both its holds and its roster were deleted. A table that was created afterwards made them again, and its collector trimmed 100 rows
-that the other catalog's table still showed. [Three earlier fixes](../a-lost-hold-went-unnoticed.md) each added a witness, and each left the case in which that witness is lost too.
+that the other catalog's table still showed. [Three earlier fixes](../bugs/workers/a-lost-hold-went-unnoticed.md) each added a witness, and each left the case in which that witness is lost too.
 A blank board is what a new topic has, so no collector can tell the two apart.
 
 **The choice.** Turn the default round. A blank board now forbids trimming, and an operator's word allows it. That word lies among the holds, so whatever loses them loses it.

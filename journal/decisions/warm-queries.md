@@ -1,5 +1,7 @@
 # Warm queries
 
+Date: 2027-01-08. Area: queries. Status: decided.
+
 ## The problem
 
 On Tidewater's table at 400,000 events a second, a query on the SQL server took 2 to 8 s, where plain DuckDB takes 1 to 43 ms for the same rows in one local file. At rest the server

@@ -1,6 +1,8 @@
 # A million tables: the state machine's runs
 
-Date: 2027-01-08. See [cheaper commits](../decisions/cheaper-commits.md) and [packed tables](../decisions/packed-tables.md) for the designs.
+Date: 2027-01-08. Area: catalog. Status: past.
+
+See [cheaper commits](../decisions/cheaper-commits.md) and [packed tables](../decisions/packed-tables.md) for the designs.
 
 ## Chores
 

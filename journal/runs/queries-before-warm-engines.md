@@ -1,5 +1,7 @@
 # Queries, before engines were kept warm
 
+Date: 2027-01-08. Area: queries. Status: past.
+
 These runs stood in the manual up to 3e28f9b0. [Later figures](../decisions/warm-queries.md) replace them.
 
 ## A table in three stores
@@ -48,7 +50,7 @@ bin/fedcat bench-queries planning                        # about 5 minutes
 ```
 
 It takes a cut and lists the splits of an old day, a key or the live events, 100 times a second, over 200,000 files that keep changing. In four runs at 5f8c9f3, on VMs of 8 cores, the median was 2.7 to 3.4 ms and
-the p99 9.5 to 14.5 ms. A process's first query took 0.6 to 0.9 s, and its first filter on any other column also reads every manifest. [The journal](../planning-from-memory.md) has the details.
+the p99 9.5 to 14.5 ms. A process's first query took 0.6 to 0.9 s, and its first filter on any other column also reads every manifest. [The journal](../decisions/planning-from-memory.md) has the details.
 
 ## History in local files
 

@@ -1,7 +1,9 @@
 # Speed at 7ca8048
 
+Date: 2027-01-08. Area: catalog. Status: past.
+
 > Except for [the capacity tables](#capacity-and-commits), these runs predate a correction of [the benchmark](../../docs/benchmark.md). Their capacities are the better of two tries of 3 s, their rates of hand-offs did not last, and etcd had slower
-> failure detection than fedcat. With equal settings, an independent audit measured etcd's p99 under faults at 12.5 ms. [status.md](targets-at-3e28f9b0.md#sustained-commits-outages-and-overload) has the newer figures, and [the journal](../a-fair-yardstick.md#the-comparison-repeated) the newer comparison.
+> failure detection than fedcat. With equal settings, an independent audit measured etcd's p99 under faults at 12.5 ms. [status.md](targets-at-3e28f9b0.md#sustained-commits-outages-and-overload) has the newer figures, and [the journal](a-fair-yardstick.md#the-comparison-repeated) the newer comparison.
 
 The figures are those of commit `7ca8048`, with its default settings and fsync on. The systems took turns on one machine, in
 three rounds. **Each cell has all its runs, in order.** † marks a void run, whose generator was over 1 ms late at p99: it is
@@ -57,10 +59,10 @@ The systems took turns, in three rounds. No run was void, since the generator wa
 | To the ceiling | 75% | 92% / 91% / 78% | 66% / 65% / 78% | reached with pinning; **missed** without |
 
 - The other systems pin no threads, so the column without pinning is the equal comparison. ZooKeeper's reads are not confirmed by a majority, and the ceiling's by nobody.
-- **[Pinning](../thread-placement.md) gained 39% / 40% / 0%.** That is over a tenth in two rounds of three. The search moves in steps of 9%, and one failed try of 3 s
+- **[Pinning](../decisions/thread-placement.md) gained 39% / 40% / 0%.** That is over a tenth in two rounds of three. The search moves in steps of 9%, and one failed try of 3 s
   caps it: both searches without pinning that ended at 91,701 failed narrowly at 100,000, with a p99 of 12 and 10 ms. So the size of the gain is uncertain.
 - The ceiling is itself only 3.31 / 3.08 / 3.03 times ZooKeeper, so on this machine even a server with no consensus misses 4 times.
-  In [an earlier profile](../thread-placement.md#what-is-left), most of a full node's time is the kernel's.
+  In [an earlier profile](../decisions/thread-placement.md#what-is-left), most of a full node's time is the kernel's.
 - etcd was not run. One search of `4b3ba48` was stopped for want of time, and gave no capacity.
 
 [performance/capacity.txt](data/capacity.txt) has every try. One round takes about 12 minutes:
@@ -82,8 +84,8 @@ The hand-offs come from 1,024 movers, each on a small table of its own, beside 5
 | Baseline | 17,370 / 14,659 / 24,038 | 117 / 125 / 89 | 147 / 155 / 113 | 4.5 / 5.1 / 4.4 | 1,266 / 1,162 / 1,787 |
 | ZooKeeper | 36,834 / 43,647 / 41,811 | 62 / 51 / 55 | 42 / 34 / 39 | 4.3 / 4.3 / 4.1 | 629 / 698 / 684 |
 
-The leader's two cores are the limit, and [its profile is flat](../short-pauses.md#why-hand-offs-stay-below-15-times-zookeeper). The last gains came from
-[cheaper pauses](../what-a-pause-is-made-of.md), and from [holding fewer entries back](../holding-back.md#which-followers-are-busy).
+The leader's two cores are the limit, and [its profile is flat](../decisions/short-pauses.md#why-hand-offs-stay-below-15-times-zookeeper). The last gains came from
+[cheaper pauses](what-a-pause-is-made-of.md), and from [holding fewer entries back](../decisions/holding-back.md#which-followers-are-busy).
 
 In round 3 the waits were long in the seconds in which the nodes' heaps grew. That machine was slow to supply fresh
 memory, which we take to be the cause. The run counts all the same.
@@ -161,7 +163,7 @@ In that round's search, a try at 320,000 was followed by six that failed cuts, a
 
 **These are the 10 s that begin 28 s into the overload. Its first 10 to 20 s are worse.** A client cannot yet tell it from a failover, so callers wait up to 5 s,
 and much less is served. Later, most refusals are the Java client's own, made while it rests on a node's hint. A client that is made for one cut never
-learns to do that. [The journal](../overload.md) has the onset, a flood of new connections, and runs in which such small nodes lost their leader.
+learns to do that. [The journal](../decisions/overload.md) has the onset, a flood of new connections, and runs in which such small nodes lost their leader.
 
 ## Memory
 
@@ -181,7 +183,7 @@ So we made a second run, at `6cba3f4`, on three VMs of 4 cores and 16 GiB, with 
 | The three nodes | 411 / 411 / 408 | 345 / 341 / 333 | 355 / 347 / 342 | 362 / 349 / 344 | 365 / 351 / 344 |
 
 Its cut p50 was 4.6 ms and its **p99 13 ms**, over tunnels with a round trip of about 2 ms. It is `fedcat bench workloads/tidewater.json --duration 1800`
-with [the options for separate machines](the-fleet-on-many-machines.md#to-repeat-it), and the nodes' default heaps. [The journal](../flat-memory.md) says what used to grow.
+with [the options for separate machines](the-fleet-on-many-machines.md#to-repeat-it), and the nodes' default heaps. [The journal](../decisions/flat-memory.md) says what used to grow.
 
 ## On many machines
 
@@ -191,7 +193,7 @@ One run each, on VMs of 8 cores whose traffic went through tunnels. Their hosts 
 - **The Fleet**, with 100,000 tables and 250,000 cuts a second, had a p99 of 142 ms† on 12 nodes, where the ceiling had 33 ms†. That **misses** 10 ms, for
   [the machines, three round trips and the collector](the-fleet-on-many-machines.md#what-limits-it). A node used 1.4 to 1.9 cores and 5.5 GiB.
 - **Of its peak's 50,000 commits a second,** 26,000 to 39,000† were saved, and [a write starved](the-fleet-on-many-machines.md#the-peaks-commits).
-- **The curve** from 3 to 24 nodes, and the million cuts a second, were last run at [an earlier commit](../larger-runs.md). The target of 80% of linear is **not shown**.
+- **The curve** from 3 to 24 nodes, and the million cuts a second, were last run at [an earlier commit](larger-runs.md). The target of 80% of linear is **not shown**.
 - **For [sizing](the-fleet-on-many-machines.md#sizing),** allow three voters, a node of 8 cores for each 24,000 cuts/s of Fleet-like tables at most, and a heap
   of 1 GiB for 100,000 tables plus 100 bytes for each retained commit, times three.
 - **[Ten times the Fleet](the-fleet-on-many-machines.md#ten-times-the-fleet-on-paper),** on paper, needs about 100 replicas for its cuts. Its 100,000 commits a second are
@@ -227,7 +229,7 @@ ZooKeeper more than etcd. Leave it out for the full ones.
 | The capacity of `apart` | 20 + 3 for each try | 20 + 10 for each try |
 | Twice that, after the same ramp | 28 + 10 | 28 + 60 |
 
-The journal follows the bottleneck step by step: [the baseline](../the-baseline.md), the [first](../first-tuning.md) and
-[second](../second-tuning.md) rounds of tuning, [elections](../quick-elections.md), [commits](../commit-speed.md),
-[where the threads run](../thread-placement.md), [holding entries back](../holding-back.md), [short pauses](../short-pauses.md)
-and [what they are made of](../what-a-pause-is-made-of.md).
+The journal follows the bottleneck step by step: [the baseline](the-baseline.md), the [first](first-tuning.md) and
+[second](second-tuning.md) rounds of tuning, [elections](../decisions/quick-elections.md), [commits](../decisions/commit-speed.md),
+[where the threads run](../decisions/thread-placement.md), [holding entries back](../decisions/holding-back.md), [short pauses](../decisions/short-pauses.md)
+and [what they are made of](what-a-pause-is-made-of.md).

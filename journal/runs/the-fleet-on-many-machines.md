@@ -1,12 +1,14 @@
 # The Fleet on many machines
 
+Date: 2027-01-08. Area: catalog. Status: past.
+
 One catalog of 12 nodes served 250,000 cuts and 10,000 commits a second, over 100,000 tables, for 15 minutes. One of 32 nodes served a million cuts a second for as long,
 but **only 27,500 of the 50,000 commits a second** that it was offered beside them. No cut failed, and no answer was found wrong.
 
 ## With thin replicas
 
 These are the newest runs, one of each. **All are void**, because the machines' hosts were busy. The Fleet's voters lost 1.0 to 1.9 of their 8 cores to other tenants.
-The nodes and the ceiling ran on JDK 25 with [ZGC](../generational-zgc.md), and `4b3ba48` on JDK 17.
+The nodes and the ceiling ran on JDK 25 with [ZGC](../decisions/generational-zgc.md), and `4b3ba48` on JDK 17.
 
 | | The Fleet, with the servers of `048999b` | Its peak, at `1fa2eab` |
 |---|---|---|
@@ -24,14 +26,14 @@ The Fleet's run includes that replica's kill and restart, in its last half minut
 
 **The peak failed.** The leader turned 5.3 million writes away, there were five elections, and some writes waited until their ids were forgotten. The benchmark cannot check the cuts
 of such a write's table from then on, so about an eighth of the cuts went unchecked. Near the end the leader was feeding the replicas, at 108 MB/s, which they choose when the followers fail them
-or are slow. We have no profile of this run. [The peak's writers alone](../retention-updates.md#the-fleets-peak-writers) do far better.
+or are slow. We have no profile of this run. [The peak's writers alone](../decisions/retention-updates.md#the-fleets-peak-writers) do far better.
 
 ## With full replicas
 
-The rest of this page is from before [replicas became caches](../thin-replicas.md). The figures are those of commit `7ca8048`, from one run each. † marks a void run, whose generators were over 1 ms late at p99. **All but one are
+The rest of this page is from before [replicas became caches](../decisions/thin-replicas.md). The figures are those of commit `7ca8048`, from one run each. † marks a void run, whose generators were over 1 ms late at p99. **All but one are
 void**, because [the machines](#the-machines) were busy with other tenants. They show what was carried, and their waits include that lateness.
 
-A million cuts a second on 32 nodes, and the curve from 3 to 24 nodes, were last run at an earlier commit. They are in [the journal](../larger-runs.md).
+A million cuts a second on 32 nodes, and the curve from 3 to 24 nodes, were last run at an earlier commit. They are in [the journal](larger-runs.md).
 
 ![The waits of each second of the Fleet](data/scaling.png)
 
@@ -58,7 +60,7 @@ A million cuts a second on 32 nodes, and the curve from 3 to 24 nodes, were last
 Every node and generator had its own virtual machine of 8 AMD EPYC cores. Their traffic went through tunnels in user space, which used the same cores,
 and a round trip took about 2 ms. During the Fleet, the median machine lost 0.8 of a core to its host, and the two followers lost 1.3 and 2.6.
 We did not choose among the machines, and have not measured on a data centre's own network. Earlier commits had shorter waits on twice
-the nodes, and [much shorter on calm hosts](../busy-hosts.md). These runs cannot say whether the code has become slower too.
+the nodes, and [much shorter on calm hosts](busy-hosts.md). These runs cannot say whether the code has become slower too.
 
 ## The Fleet
 
@@ -83,13 +85,13 @@ the nodes, and [much shorter on calm hosts](../busy-hosts.md). These runs cannot
 ### What limits it
 
 1. **The machines.** The ceiling alone misses 10 ms three times over. A node's machine had about three cores busy, and half of that was fedcat.
-2. **Round trips.** The ceiling makes one. A cut from a replica makes [three in a row](../a-replicas-wait.md): to the replica, to its
+2. **Round trips.** The ceiling makes one. A cut from a replica makes [three in a row](a-replicas-wait.md): to the replica, to its
    voter, and to the leader. So it needs three machines to be running.
 3. **The collector** took 1.4 to 3.9% of a node's time, and most where the host took most. Over 1%, a pause is in the p99.
 
 ## The peak's commits
 
-[Later code](../retention-updates.md#the-fleets-peak-writers) saved 45,000 and 49,000 a second for 15 minutes, and every write got its outcome. This section is of `7ca8048`.
+[Later code](../decisions/retention-updates.md#the-fleets-peak-writers) saved 45,000 and 49,000 a second for 15 minutes, and every write got its outcome. This section is of `7ca8048`.
 
 At [the Fleet's peak](../../workloads/fleet-peak.json), writers work five times as often. We offered those 50,000 commits a second beside fewer cuts.
 Both runs ended early and left no report, so these are the ranges of every fifth second, mostly in the warm-up.
@@ -107,7 +109,7 @@ Both runs ended early and left no report, so these are the ranges of every fifth
 **In each run a write starved.** It got no outcome for over 20 s, while about a million others did. Its id was then
 [forgotten](../../docs/promises.md#6-three-outcomes), and the benchmark stops at that outcome, since it can no longer check the table. No promise was broken.
 We take the refusals to be those of the leader's full queue of writes, after which a writer asks again at once and keeps no place in line. We have not proved that.
-An earlier commit [saved 46,000 a second](../larger-runs.md#the-fleet) for five minutes, on other machines and from 27 generators.
+An earlier commit [saved 46,000 a second](larger-runs.md#the-fleet) for five minutes, on other machines and from 27 generators.
 
 ## Failures and upkeep
 
@@ -136,7 +138,7 @@ zone, and none were in the one that was lost. No cut failed.
 | The leader's zone cut off, 30 ms apart | 3,195 ms | 45 / 116, 96 | 44 / 91, 124 |
 
 The slow replica's readers left it within a second. The voters sent their peers 8.0 Mbit/s in all, against 6.6 before.
-At 30 ms there was a new leader within half a second, yet some cuts and commits waited about 3 s. Their clients were trying the nodes of the lost zone in turn, which [has been fixed](../one-round-trip.md).
+At 30 ms there was a new leader within half a second, yet some cuts and commits waited about 3 s. Their clients were trying the nodes of the lost zone in turn, which [has been fixed](../decisions/one-round-trip.md).
 
 ## Sizing
 
@@ -180,7 +182,7 @@ nice -n -10 bin/fedcat bench-generator COORDINATOR:7600 --heap-gib 8 --cores 7  
 harness/digest runs --in-detail
 ```
 
-- **The generators** are told of one core fewer than they have, so they do not pin their readers, which [would wait behind the tunnel](../busy-hosts.md#what-did-not-make-the-runs-valid).
+- **The generators** are told of one core fewer than they have, so they do not pin their readers, which [would wait behind the tunnel](busy-hosts.md#what-did-not-make-the-runs-valid).
 - **The ceiling** is `--system ceiling --warmup 15`, against `java -cp 'JARS/*' io.fedcat.harness.peers.ceiling.CeilingServer 7400 URLS 0.0.0.0` on each node, with a
   node's JVM options. It runs [a twentieth of the commits](../../workloads/fleet-ceiling.json), since its writers push each table to every node.
 - **The peak's commits** are `fleet-peak.json` with a lower `cuts_per_s`, on heaps of 12 GiB.

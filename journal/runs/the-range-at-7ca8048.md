@@ -1,7 +1,9 @@
 # The range of workloads at 7ca8048
 
+Date: 2027-01-08. Area: catalog. Status: past.
+
 The files in [workloads/range](../../workloads/range) go to the corners of [the format](../../workloads/FORMAT.md), to find where
-the wait for a cut stops following what changed. [journal/packed-tables.md](../packed-tables.md) says what we did
+the wait for a cut stops following what changed. [journal/decisions/packed-tables.md](../decisions/packed-tables.md) says what we did
 about it. To repeat a row:
 
 ```
@@ -39,19 +41,19 @@ late at p99. [runs.txt](data/runs.txt) has the digests, and [performance.md](spe
 `lanes-and-marks` ran while tests used the machine, with `FEDCAT_GENERATOR_JAVA_OPTS='-Xms8g -Xmx8g'`. The others had it to themselves.
 
 The last six ran later, with the two fixes up to `6cba3f4`. A second run of `bursts` had a p99 of 10.4 ms. In `wipes`, cuts wait while there is no majority.
-The Fleet on one machine was not run on this code. [The journal](../the-whole-range.md) has it at an earlier commit.
+The Fleet on one machine was not run on this code. [The journal](the-whole-range.md) has it at an earlier commit.
 
 ## Cliffs that remain
 
 - **Frequent new columns on thousands of busy lanes swell cold cuts.** Their [marks](../../docs/stores.md#added-columns) take about a byte for each lane that moved.
   In `lanes-and-marks`, 100 clients drew 306 MB/s with 1,000 cuts a second. With unique fields, twenty times as many cuts drew 513.
-  So such a table needs unique fields, and we did not try its full rate by name. [The journal](../added-columns.md#chained-marks) has the sizes.
-- **Abusive tables still slow quiet ones,** since they [share a collector](../what-a-pause-is-made-of.md#what-is-left). The quiet tables' own cut p99 was
+  So such a table needs unique fields, and we did not try its full rate by name. [The journal](../decisions/added-columns.md#chained-marks) has the sizes.
+- **Abusive tables still slow quiet ones,** since they [share a collector](what-a-pause-is-made-of.md#what-is-left). The quiet tables' own cut p99 was
   5.3 ms, against 1.4 alone, and their publish lag p99 13 ms, against 8.5.
 - **A machine that is slow to supply fresh memory stalls a node for 20 ms and more.** `corrections` had a p99 of 21 ms, and of
-  1.4 with `--node-jvm-option=-XX:+AlwaysPreTouch`, which makes the whole first heap resident. We take `bursts` to be [the same](../what-a-pause-is-made-of.md#it-was-not-all).
+  1.4 with `--node-jvm-option=-XX:+AlwaysPreTouch`, which makes the whole first heap resident. We take `bursts` to be [the same](what-a-pause-is-made-of.md#it-was-not-all).
 - **Large catalogs take much memory.** A node of `many-tables` had 4,008 MiB, against 3,390 at the earlier commit.
-- **The leader [spreads a burst](../bursts-of-commits.md) of hand-offs over seconds.** The p99 of commits was 2.0 s in `troubled-movers`, 3.3 s in
+- **The leader [spreads a burst](../decisions/bursts-of-commits.md) of hand-offs over seconds.** The p99 of commits was 2.0 s in `troubled-movers`, 3.3 s in
   `aligned-tables`, and 5.1 s in `quiet-beside-abusers`.
 - **The Fleet wants read replicas,** and generators on [machines of their own](the-fleet-on-many-machines.md). At the earlier commit it filled one machine of 32 cores.
 - **A cold cut of 10,000 columns holds up its client's thread.** So the generator was up to 0.46 ms late on those tables.

@@ -1,5 +1,7 @@
 # Runs of torture and of the promise checker, up to 3e28f9b0
 
+Date: 2027-01-08. Area: catalog. Status: past.
+
 `fedcat torture` runs a cluster under load and faults, records what every client sent and got back, and checks that
 history against [the promises](../../docs/promises.md). It was written from the documents and the public API, without
 reading `catalog` or `server`.
@@ -257,19 +259,19 @@ and `torture` runs beside it. The leader is frozen, killed and frozen; in `swamp
 
 So no promise broke, but **such nodes serve almost nothing**, also between the bursts, until the load ends. Then they recover.
 In `flood` the benchmark counted 16,435 wrong answers, and failed. All five that it printed were [the wrong error](#what-failed) above; it does not keep the others.
-[The journal](../restarting.md#restarting-in-a-crowd) has runs without TLS, and how soon they recovered.
+[The journal](../decisions/restarting.md#restarting-in-a-crowd) has runs without TLS, and how soon they recovered.
 
 ### Starved nodes
 
 One kind of run is known to fail, on progress alone. When all voters reboot under load and get only a few percent of a
 core each, they do not serve within the 90 seconds that `torture` allows. Such nodes are not *running* (5.2), and no answer was
-wrong. This was [measured on earlier code](../judging-histories.md#starved-nodes), and not again.
+wrong. This was [measured on earlier code](../decisions/judging-histories.md#starved-nodes), and not again.
 After a famine of 15 seconds they do recover, under full load: the runs above dealt `reboot-all-starved` 9 times.
 
 ## The cache and the fronts
 
 An independent review ran `--scenario cache` on one overloaded machine. These are all its runs but those with a planted bug and `CacheTortureLongIT`. None broke a promise.
-A failed scan is one that met a file which the run had harmed. [The journal](../cache-and-front-under-faults.md) has the four bugs that the review found in other ways.
+A failed scan is one that met a file which the run had harmed. [The journal](cache-and-front-under-faults.md) has the four bugs that the review found in other ways.
 
 | Seed | Options | Code | Faults | Snapshots loaded | Scans compared through the cache | Through a front | Failed scans |
 |--:|---|---|--:|--:|--:|--:|--:|
@@ -304,7 +306,7 @@ cached files are collected before the horizon (5.6).
 
 The judge also has tests of its own, which feed it histories with violations and histories that only look wrong.
 The checks of zones, restores, revoked keys, power loss, reboots, bad input and syncs have no planted bug. Each was
-[made to fail from outside](../judging-histories.md#zones-restores-and-old-guests).
+[made to fail from outside](../decisions/judging-histories.md#zones-restores-and-old-guests).
 
 ## What is not covered
 
@@ -368,7 +370,7 @@ JAVA25_HOME=/path/to/jdk-25 ./mvnw verify -Dquick -Plong -pl harness/engines -am
 
 CI runs seed 1, for one round, with 8 new queries after each step, or 4 for JDBC and for the fifth table. Without `JAVA25_HOME`, Trino is left out. Each difference is written to
 `harness/engines/target/differential-report.txt`, with its seed, step, query and rows. Queries run between the steps and never during one;
-`AgreementLongIT` and `torture` cover that. [The journal](../the-differential-test.md) has the design.
+`AgreementLongIT` and `torture` cover that. [The journal](../decisions/the-differential-test.md) has the design.
 
 ## An independent check of the listed promises
 
@@ -499,11 +501,11 @@ Tests with a tenant's key also broke **27, 56, 71 and 72** at that commit, and t
 The authors ran `harness/promises` again at `933c0baf`, which has all of the later changes to the nodes: seeds 781300-781310, 696,299 calls and 392 faults. Ten runs passed. The secured one **failed** by promise 36:
 one write got a 503 within a second of another node's SIGTERM. That write raced with the removal of its own key, and the 503 was the one that says to send it again, which is not what 36 forbids. The judge has not been changed, and that seed was not repeated.
 At `d643db5f`, all eleven passed (791300-791310, 688,265 calls and 410 faults), and so did `harness/rows` on local stores (791321, 93 faults).
-Both commits had [a fix that was then undone, and later mended and restored](../a-leader-that-went-wrong-served-until-the-next-comparison.md).
+Both commits had [a fix that was then undone, and later mended and restored](../bugs/catalog/a-leader-that-went-wrong-served-until-the-next-comparison.md).
 At `a7efe61f`, without it, seeds 801300-801310 made 854,810 calls under 379 faults, and broke no promise. Ten runs passed. `leaderless` was **incomplete**, since its row movers made only six hand-offs, and none was saved.
 
 Torture's scenarios that no test runs were run once each, and broke no promise: `restore` (seed 4761), `pin` (4732) and `pin-without-majority` (4733) at `46dbc61e`, and `outage` (4801) at `eefe0c5f`.
-`schema-storm` (4801) failed there by [a fault of its own](../the-schema-storm-could-not-know-a-salt.md), and passed once that was mended. All 17 planted bugs were reported at `46dbc61e`.
+`schema-storm` (4801) failed there by [a fault of its own](../bugs/catalog/the-schema-storm-could-not-know-a-salt.md), and passed once that was mended. All 17 planted bugs were reported at `46dbc61e`.
 
 ### The repeat at 2d9fe125
 
@@ -559,7 +561,7 @@ One later commit changed the code, to fix N250. No check ran on it.
 
 - **The gate, in simulation.** [`server/…/simulation`](../../server/src/test/java/io/fedcat/server/simulation) puts a small Raft
   around the real gate, recovery and read rounds. Every build makes seeded walks with kills, power losses, old and empty disks
-  and changes of the voters. It has no snapshots and no pre-votes. [The journal](../testing-the-gate.md) has more.
+  and changes of the voters. It has no snapshots and no pre-votes. [The journal](../decisions/testing-the-gate.md) has more.
 - **Syncs.** `SyncsLongIT` runs voters under strace. With slow syncs on a majority, no commit may be saved sooner than they take.
   A voter that fills an empty disk must sync every file before it renames it, and every file and directory that it keeps.
 - **Fuzzing.** [`harness/fuzz`](../../harness/fuzz) has Jazzer targets for HTTP, the call stream, the peer port, Raft messages,
@@ -704,7 +706,7 @@ At `4d8bbde`, five torture runs with new seeds dealt 285 faults and found no vio
 ## The bugs
 
 These are the bugs found in the running system so far, and all are fixed. "Review" means an independent one. We left
-open some [cases of old disks](../old-disks.md#what-it-does-not-cover).
+open some [cases of old disks](../decisions/old-disks.md#what-it-does-not-cover).
 
 ### In the catalog
 
@@ -725,7 +727,7 @@ open some [cases of old disks](../old-disks.md#what-it-does-not-cover).
 | A flipped bit in `identity.json` changed the voters of a node whose log was still empty, unnoticed (9.5). | review | 93104e1 | `DataDirectoryTest` |
 | The Java client's wait for a change failed if its node was stopped after the client's timeout had passed (9.7). | review | 657d88c | `RollingRestartIT.aWaitForAChangeThatHasOutlastedTheClientsTimeoutEndsOnAnotherNode` |
 | A voter could confirm a snapshot that ended on a change of the voters before any other would. Its read replica would have halted on moving to another. No run showed it. | review | 37c99f5, 12d1abd | `ReadBarrierTest.aSnapshotBeyondTheConfirmedEntryIsNotServedEither` |
-| After an outage, [all waited for the replay](../restarting.md) of a restarted voter that had won the election. | the benchmark | 7833f87 | `ReplayingLeaderTest` |
+| After an outage, [all waited for the replay](../decisions/restarting.md) of a restarted voter that had won the election. | the benchmark | 7833f87 | `ReplayingLeaderTest` |
 | With five or seven voters, a read replica could go round those that it did not reach for ever. | reading | 7c98c1e | `NodeDirectoryTest`, `UpstreamSelectorTest` |
 | Snapshots were sent at 6 MB a second, because the Raft library grew a buffer by 1 KiB at a time. | the benchmark | 440a918 | `SnapshotBufferTest` |
 | A lone voter logged an error about its term at each start, though nothing was wrong. | running it | d97247d | `LocalClusterIT.signalsReachTheJvmUnderAPrefixThatStaysItsParent` |
@@ -751,7 +753,7 @@ open some [cases of old disks](../old-disks.md#what-it-does-not-cover).
 | Late replies sent the Java client's writes back through a follower. | running it | 8b25348 | `WriteRoutingLongIT` |
 | With a fixed old generation, a node ran out of memory below the limit at which it turns commits away. | acceptance | 545c583 | `FullHeapIT` |
 | A voter that was leaving could block every election. | not recorded | f76c431 | `LeavingVoterTest` |
-| [A flood of new connections](../overload.md) kept the nodes from saving any commit for seconds. So did too many reads on open ones. | the benchmark | c4b3097, 50941b4 | `CrowdIT.aFloodOfNewConnectionsIsToldWhenToComeBackAndOldOnesAreServed`, `ReadQueueTest` |
+| [A flood of new connections](../decisions/overload.md) kept the nodes from saving any commit for seconds. So did too many reads on open ones. | the benchmark | c4b3097, 50941b4 | `CrowdIT.aFloodOfNewConnectionsIsToldWhenToComeBackAndOldOnesAreServed`, `ReadQueueTest` |
 | A node took its own pause for overload, and refused the reads that had waited. | review | 2845c4e | `ReadQueueTest.aPauseInTheMiddleOfASliceIsNotOverload` |
 | The Java client sent writes that had no time left, so claims were granted that nobody heard of. | the benchmark | d507976 | `BurstIT.claimsThatWaitOutTheirTimeInTheClientAreNotGrantedBehindItsBack` |
 | A new voter that was silent for 300 ms, as a fresh JVM is, could not be added (9.6). | acceptance | 3ffce33 | `VotersIT.aNewcomerThatPausesForSeveralElectionTimeoutsIsStillAdded` |

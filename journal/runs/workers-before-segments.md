@@ -1,5 +1,7 @@
 # What the workers could do before records were decoded once
 
+Date: 2027-01-08. Area: workers. Status: past.
+
 ## A pool
 
 One pool had 4 cores and a heap of 2 GiB, on a VM of 8 cores that also ran the catalog and the producers. Each table got 100 events a second in a local log of four lanes,
@@ -12,7 +14,7 @@ and had the policy `leave: 0s, every: 30s`. Each line is one run of `fb314f3`, o
 | 500, through SQLite into files | 4 | 29.5 s | 0.1 s | 1.2 GB | 12,084,081 |
 | 1,000, through SQLite into files | 4 | **113 s** | 0.6 s; 2.4 in the first minute | 2.0 GB | 24,101,143 |
 
-So allow a core for 250 such tables, or for 125 whose rows pass through a row store. [The journal](../worker-pools.md#measurements) has the earlier runs.
+So allow a core for 250 such tables, or for 125 whose rows pass through a row store. [The journal](../decisions/worker-pools.md#measurements) has the earlier runs.
 
 ```sh
 taskset -c 4-7 ./mvnw verify -Dquick -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
@@ -31,10 +33,10 @@ machine of 32, beside builds, torture and other measurements. The workers' and s
 | the same | 14f43b5 | 25, falling to 3 | 42 s | 1.5 cores, 2.4 GB | all 120,000,000 |
 | 200,000 a second into SQLite, 8 movers, 2 minutes | c7c0dd5 | 7, rising to 113 | 34 s | 2.0 cores, 3.7 GB | all 24,000,000 |
 
-An [earlier run](../the-pipeline.md#beside-heavy-other-work) at a load of about 100 fell behind for two minutes, and nothing has been changed to prevent that.
+An [earlier run](the-pipeline.md#beside-heavy-other-work) at a load of about 100 fell behind for two minutes, and nothing has been changed to prevent that.
 The longest stay comes at the start, when all blocks fall due together. So allow a mover's thread for each 100,000 events a second
 into files, and for each 25,000 into SQLite. We did not try 400,000 into SQLite. Retention was 30 s, to spare the disk, and the log
-was read from the page cache. [The journal](../the-pipeline.md) has the set-up.
+was read from the page cache. [The journal](the-pipeline.md) has the set-up.
 
 ```sh
 ./mvnw verify -Dquick -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \

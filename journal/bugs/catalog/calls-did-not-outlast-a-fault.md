@@ -21,7 +21,7 @@ An id begins with a reading of the catalog clock. A client that could not read t
 | Option | Why not |
 |---|---|
 | Fail as unavailable, since nothing was sent | The documented retry loop would end in an exception, just when it is needed. |
-| Return no id | [Tried before](../../the-python-client-gave-up-on-a-healthy-catalog.md). A job that keeps the first id draws a new one at each retry, and commits twice. |
+| Return no id | [Tried before](the-python-client-gave-up-on-a-healthy-catalog.md). A job that keeps the first id draws a new one at each retry, and commits twice. |
 | Swap the id for a new one once the catalog says `forgotten` | Another process may have sent it meanwhile, and a flood can make the catalog forget within seconds. It could apply twice. |
 | **A stand-in that only its own client can send** | Built. |
 

@@ -5,7 +5,7 @@ cluster: ""
 
 # True for the first install only. It prepares the voters' disks, and starts nothing that serves.
 # It is off because a voter that lost its disk could otherwise found an empty catalog. There is no gain to measure.
-# See journal/kubernetes.md.
+# See journal/decisions/kubernetes.md.
 founding: false
 
 # With founding: begin with a backup, and not with an empty catalog.
@@ -63,7 +63,7 @@ voters:
   # Empty keeps the witness in the pod's memory, where it outlives a container but not the pod. A memory-backed directory
   # of the host, such as /dev/shm, also outlives a pod that is replaced on the same host. Its voter then rejoins without
   # waiting for all the others; the time saved was not measured. It is off because the restricted Pod Security Standard
-  # forbids host paths. Turn it on where they are allowed. See journal/kubernetes.md.
+  # forbids host paths. Turn it on where they are allowed. See journal/decisions/kubernetes.md.
   witnessHostPath: ""
   javaOptions: -XX:MaxRAMPercentage=60
   resources:

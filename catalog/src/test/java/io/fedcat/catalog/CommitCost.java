@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Measures what {@code journal/history-as-changes.md} reports. It is a program, not a test: run it with {@code -Xmx6g}.
+ * Measures what {@code journal/decisions/history-as-changes.md} reports. It is a program, not a test: run it with {@code -Xmx6g}.
  * Requests are built beforehand, so the time is that of {@link Catalog#apply} alone.
  */
 final class CommitCost {

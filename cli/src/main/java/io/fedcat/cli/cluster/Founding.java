@@ -42,7 +42,7 @@ final class Founding {
 
     // It keeps other users and programs out of the cluster. It is off because a local cluster listens only on loopback,
     // and every client would need a credential. Its cost was not measured reliably. Turn it on for a shared machine, or
-    // to try grants. See journal/checking-access.md.
+    // to try grants. See journal/decisions/checking-access.md.
     @Option(names = "--secured", description = "With TLS and credentials. It prints how to act as the operator.")
     boolean secured;
 

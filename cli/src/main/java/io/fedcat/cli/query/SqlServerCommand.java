@@ -45,7 +45,7 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
 
     // It lets other machines connect without certificates; no gain in speed was measured. It is off because rows and
     // credentials would then cross the network in the clear. Turn it on only in a network whose every member may read
-    // all tables. See journal/checking-access.md.
+    // all tables. See journal/decisions/checking-access.md.
     @Option(
             names = "--unsecured",
             description = "Listen beyond loopback without TLS, or for a catalog without security.")

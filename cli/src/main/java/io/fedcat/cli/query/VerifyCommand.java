@@ -47,7 +47,7 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
 
     // It finds lost rows that the usual bound would take for deleted ones; how many more was not measured. It is off
     // because it fails every sound table that has had a deletion. Turn it on if no correction has ever deleted a row.
-    // See journal/verifying-a-cut.md.
+    // See journal/decisions/verifying-a-cut.md.
     @Option(
             names = "--no-deletions",
             description = "No correction has ever deleted a row of it, so every absent row is a fault.")
@@ -55,7 +55,7 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
 
     // It spares a false alarm for the positions below a log's first start; there is no figure to measure. It is off
     // because it also hides the loss of a lane's first rows. Turn it on if the log was attached with a start. See
-    // journal/verifying-a-cut.md.
+    // journal/decisions/verifying-a-cut.md.
     @Option(
             names = "--from-first-row",
             description = "Its log was attached with a start, so the positions before a lane's first row are no gap.")

@@ -46,7 +46,7 @@ final class IcebergAttachment {
 
     // It lets history follow an owner who has added or deleted rows; there is no figure to measure. It is off because
     // the table's rows would then change, and may be doubled. Turn it on once you know what the owner changed. See
-    // journal/attached-tables.md.
+    // journal/decisions/attached-tables.md.
     @Option(
             names = "--accept-other-rows",
             description = "Replace it even if the new snapshot is not known to have the same rows.")
@@ -54,7 +54,7 @@ final class IcebergAttachment {
 
     // It saves reading the keys of every source; the time that this takes was not measured. It is off because rows that
     // two sources hold would be counted twice. Turn it on if keys may rightly repeat, or if the table is too large to
-    // read and you know that they do not. See journal/an-attachment-doubled-rows.md.
+    // read and you know that they do not. See journal/bugs/catalog/an-attachment-doubled-rows.md.
     @Option(names = "--no-check", description = "Do not look for its rows in the table's other sources first.")
     boolean skipCheck;
 

@@ -35,7 +35,7 @@ public final class SchemaCommand extends CatalogCommand {
             // It spares every cut the column's marks: with 20 added columns a second, cut p99 was 2.2 ms in place of
             // 1,319, measured before marks were chained. It is off because a producer that sends the column's name
             // would have its values ignored, and lost at the hand-off. Turn it on for frequent adds to logs of
-            // thousands of lanes, if producers take the key from a cut. See journal/added-columns.md.
+            // thousands of lanes, if producers take the key from a cut. See journal/decisions/added-columns.md.
             @Option(
                             names = "--unique-field",
                             description =

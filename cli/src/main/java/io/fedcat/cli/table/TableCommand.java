@@ -253,7 +253,7 @@ public final class TableCommand extends CatalogCommand {
             @Parameters(paramLabel = "LOCATION") String given,
             // It lets the command run where the stores cannot be reached; the time that it saves was not measured. It
             // is off because a wrong location or an unsafe store then shows only later, in a worker or a query. Turn it
-            // on only on a machine that cannot reach the stores. See journal/checking-a-log.md.
+            // on only on a machine that cannot reach the stores. See journal/decisions/checking-a-log.md.
             @Option(names = "--no-check", description = "Do not look for the source's data there first.")
                     boolean unchecked,
             @Mixin NoticeOption notice) {

@@ -35,7 +35,7 @@ public final class SalvageCommand extends StoreCommand {
 
     // It lets a table go on without rows that are gone; there is no gain to measure. It is off because the loss is
     // final, while the store may yet come back. Turn it on once no better copy exists. See
-    // journal/a-salvage-erased-a-saved-write.md.
+    // journal/bugs/recovery/a-salvage-erased-a-saved-write.md.
     @Option(
             names = "--accept-loss",
             description = "Give up for good what the stores no longer have. Without this, nothing is changed.")
@@ -43,7 +43,8 @@ public final class SalvageCommand extends StoreCommand {
 
     // This and the next settle a write that the history can no longer prove saved or abandoned; there is no gain to
     // measure. They are off because a wrong guess shows an abandoned write or hides a saved one. Turn one on when the
-    // salvage asks, and the writer's own record says which it was. See journal/a-salvage-erased-a-saved-write.md.
+    // salvage asks, and the writer's own record says which it was. See
+    // journal/bugs/recovery/a-salvage-erased-a-saved-write.md.
     @Option(
             names = "--keep-last-write",
             description = "Keep a lane's last write even if the history does not show that it was saved.")

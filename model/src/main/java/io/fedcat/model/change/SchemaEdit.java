@@ -29,7 +29,7 @@ public sealed interface SchemaEdit {
      *     Producers must then take the key from a cut. In return no earlier record has it, so cuts need not say where
      *     in each lane the column begins. With 20 adds a second, cut p99 was 2.2 ms in place of 1,319, measured before marks
      *     were chained. It is off because values that are sent under the column's name would be ignored. Turn it on for
-     *     frequent adds to logs of thousands of lanes. See journal/added-columns.md.
+     *     frequent adds to logs of thousands of lanes. See journal/decisions/added-columns.md.
      * @param salt 0, so that the catalog derives it from the request's id; or a random number, if the sender must know the key
      *     without reading a cut
      */

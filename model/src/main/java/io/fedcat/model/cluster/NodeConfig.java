@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxPinnedHistoryMib a pin is refused if it would keep more history than this beyond the retention. If 0, only the
  *     voters' disks limit it. A limit keeps room on the disks for other uses; there is no gain to measure. It is off because
  *     it refuses pins that would fit. Set it where the data directory shares its disk. See
- *     journal/the-leader-ended-a-live-pin.md.
+ *     journal/bugs/catalog/the-leader-ended-a-live-pin.md.
  * @param maxTenantPinMs how long the pins of principals who may not read all tables can hold the horizon back; six hours if 0
  * @param snapshotEvery how many requests and ticks pass between snapshots; 200,000 if 0
  * @param electionTimeoutMs how long a follower waits for its leader; 300 if 0
@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  * @param zone where it is. Clients and read replicas prefer the nodes in their own zone.
  * @param security TLS and credentials; see {@code docs/security.md}. They keep strangers out and tenants apart, at a cost
  *     that was not measured reliably. They are off because they need certificates, and a node without them listens only
- *     on loopback. Turn them on for any cluster that spans machines. See journal/checking-access.md.
+ *     on loopback. Turn them on for any cluster that spans machines. See journal/decisions/checking-access.md.
  * @param unsecured whether it may listen beyond loopback without them. That spares the certificates; no gain in speed was
  *     measured reliably. It is off because whoever reaches the node may then do anything. Turn it on only in a network
- *     whose every member is trusted as an operator. See journal/checking-access.md.
+ *     whose every member is trusted as an operator. See journal/decisions/checking-access.md.
  */
 public record NodeConfig(
         String cluster,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectionsPerPrincipal how many of them one principal may have; half if 0
  * @param writesPerS how many writes a second it takes from one principal; 50,000 if 0
  * @param replicas the read replicas that a voter may name to clients, which then show them their credentials. A certificate
- *     alone is not enough for that. See journal/a-replicas-certificate-was-sent-the-operators-key.md.
+ *     alone is not enough for that. See journal/bugs/security/a-replicas-certificate-was-sent-the-operators-key.md.
  */
 public record SecurityConfig(
         String certificate,

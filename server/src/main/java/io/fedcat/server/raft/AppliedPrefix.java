@@ -11,7 +11,7 @@ import java.util.List;
  *
  * <p>Left alone, the library refuses a request that begins below its snapshot, and a leader only ever steps further back.
  * It also acknowledges any entries up to its applied index without storing or comparing them. {@code
- * journal/a-follower-refused-what-it-had-applied.md} says why these rules are safe.
+ * journal/bugs/catalog/a-follower-refused-what-it-had-applied.md} says why these rules are safe.
  *
  * @param index of the last entry that this node has applied
  */

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A round whose quorum a read replica counts itself, on the peer loop. The replica asks the leader for its changes and some
  * other voters for their terms, all at once, so the round takes one round trip. The replica has no vote, and adds no answer
- * of its own. {@code journal/thin-replicas.md} has the safety argument.
+ * of its own. {@code journal/decisions/thin-replicas.md} has the safety argument.
  */
 public final class ReplicaRound {
     private final ReadQuorum quorum = new ReadQuorum(Position.NONE, 0, List.of());

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * The runs by which a model checker broke simpler rules than the one in {@code journal/old-disks.md}, each played against
+ * The runs by which a model checker broke simpler rules than the one in {@code journal/decisions/old-disks.md}, each played against
  * the real gate. The one that needs a reply to reach a later process is in {@code PeersTest}.
  */
 class CounterExamplesTest extends Scene {

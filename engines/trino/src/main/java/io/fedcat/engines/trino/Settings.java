@@ -23,7 +23,7 @@ record Settings(Map<String, String> properties) {
     private static final String STORES_FILE = "fedcat.stores-file";
 
     // With "allow", a float of -0.0 can be read. It is off because Trino then loses rows in joins and IN lists on that
-    // column. Turn it on if no query uses it so. See journal/trino-lost-rows-of-a-join-on-floats.md.
+    // column. Turn it on if no query uses it so. See journal/bugs/queries/trino-lost-rows-of-a-join-on-floats.md.
     private static final String NEGATIVE_ZERO = "fedcat.negative-zero";
 
     private static final List<String> KNOWN = List.of(URL, CA_FILE, CREDENTIAL_FILE, STORES_FILE, NEGATIVE_ZERO);

@@ -98,7 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     // With 20 added columns a second, cut p99 was 2.2 ms in place of 1,319, measured before marks were chained. It is
     // off so that the benchmark adds columns as users do by default. Turn it on to measure a deployment that uses
-    // unique fields. See journal/added-columns.md.
+    // unique fields. See journal/decisions/added-columns.md.
     @Option(names = "--unique-fields", description = "Add columns with unique fields, which put no marks into cuts.")
     boolean uniqueFields;
 

@@ -34,7 +34,8 @@ final class NodeOptions {
     Integer replicas;
 
     // It shows what security costs, which was not measured reliably. It is off because the systems that fedcat is
-    // compared with run without security. Turn it on to size a secured cluster. See journal/checking-access.md.
+    // compared with run without security. Turn it on to size a secured cluster. See
+    // journal/decisions/checking-access.md.
     @Option(
             names = "--secured",
             description =
@@ -72,7 +73,7 @@ final class NodeOptions {
 
     // It makes a comparison fair, and gains no speed: at 160,000 cuts a second, p99 was 15 to 21 ms without pinning
     // and 9 to 13 with it. It is off so that nodes run as they ship. Turn it on to compare fedcat with other systems.
-    // See journal/thread-placement.md.
+    // See journal/decisions/thread-placement.md.
     @Option(
             names = "--no-thread-pinning",
             description = "Keep fedcat's nodes from pinning their threads to cores, which the other systems do not do.")

@@ -76,7 +76,8 @@ public final class TortureCommand implements Callable<Integer> {
     int zones;
 
     // It also checks the promises about access; there is no gain to measure. It is off because a local cluster has no
-    // security by default. Turn it on after any change to TLS, keys or grants. See journal/checking-access.md.
+    // security by default. Turn it on after any change to TLS, keys or grants. See
+    // journal/decisions/checking-access.md.
     @Option(
             names = "--secured",
             description =
@@ -94,7 +95,7 @@ public final class TortureCommand implements Callable<Integer> {
 
     // It also checks new connections, bad input and unique fields; there is no gain to measure. It is off because it
     // changes the load that a seed stands for. Turn it on after a change to the HTTP side or to schemas. See
-    // journal/judging-histories.md.
+    // journal/decisions/judging-histories.md.
     @Option(
             names = "--strangers",
             description =

@@ -31,7 +31,7 @@ public final class SnapshotExporter {
 
     /**
      * With the value "allow", this header lets Trino read a table in which a float is -0.0. It is off because Trino then loses such rows
-     * in IN lists and joins. Turn it on if no query puts a float column in either. See journal/trino-lost-a-float-that-was-negative-zero.md.
+     * in IN lists and joins. Turn it on if no query puts a float column in either. See journal/bugs/queries/trino-lost-a-float-that-was-negative-zero.md.
      */
     public static final String NEGATIVE_ZERO_HEADER = "fedcat-negative-zero";
 

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What a long history costs. The metadata is real and says that each file has 200 MB, but the files are empty. It takes
- * minutes, so it runs only when asked for; journal/large-history.md has the command.
+ * minutes, so it runs only when asked for; journal/decisions/large-history.md has the command.
  */
 class LargeHistoryMeasurement {
     private static final long FILE_BYTES = 200_000_000;

@@ -25,30 +25,30 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     /**
      * The header in which a Java client names the default time zone of its JVM. With UTC there, JDBC gets times as such and not as
      * text; there is no gain to measure. It is off because the driver shifts times in any other zone, and does not say which it is
-     * in. Turn it on for a JVM that runs in UTC. See journal/jdbc-read-another-instant-outside-utc.md.
+     * in. Turn it on for a JVM that runs in UTC. See journal/bugs/queries/jdbc-read-another-instant-outside-utc.md.
      */
     public static final String JVM_ZONE = "fedcat-jvm-zone";
 
     // With the value "millis", it lets JDBC's setTimestamp bind at all. It is off because the driver
     // drops microseconds unseen. Turn it on if the application's timestamps have none, or if they do not matter.
-    // See journal/jdbc-cut-a-bound-timestamp.md.
+    // See journal/bugs/queries/jdbc-cut-a-bound-timestamp.md.
     public static final String BOUND_TIMESTAMPS = "fedcat-bound-timestamps";
 
     // With the value "midnight", it lets JDBC's setDate bind the days up to 1 January 1970. It is off because
     // the driver sends the next day for such a Date that has a time of day. Turn it on if all come from Date.valueOf.
-    // See journal/jdbc-bound-the-next-day.md.
+    // See journal/bugs/queries/jdbc-bound-the-next-day.md.
     public static final String BOUND_DATES = "fedcat-bound-dates";
 
     // With the value "long", it lets JDBC's setLong bind numbers from 2^53 on to ?::bigint. It is off because the
     // driver
     // then cuts a bound 1.9 to 1, unseen. Turn it on if the application binds only a long there.
-    // See journal/jdbc-cut-a-fraction-bound-to-a-bigint.md.
+    // See journal/bugs/queries/jdbc-cut-a-fraction-bound-to-a-bigint.md.
     public static final String BOUND_BIGINTS = "fedcat-bound-bigints";
 
     // With the value "unchecked", a Java client's prepared statements get every date and time. It is off because JDBC
     // turns
     // a few of them into others. Turn it on for ADBC, or if times arrive as text and dates are read with getString.
-    // See journal/jdbc-read-another-day-or-time.md.
+    // See journal/bugs/queries/jdbc-read-another-day-or-time.md.
     public static final String READ_TIMES = "fedcat-read-times";
 
     public static final List<String> PASSED_HEADERS =

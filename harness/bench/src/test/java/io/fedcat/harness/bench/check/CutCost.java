@@ -22,7 +22,7 @@ import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** Prints the bytes of each form of a cut, and the CPU time to write and read it, for journal/packed-tables.md. */
+/** Prints the bytes of each form of a cut, and the CPU time to write and read it, for journal/decisions/packed-tables.md. */
 final class CutCost {
     private static final long NANOS_PER_FIGURE = 300_000_000;
     private static final Random RANDOM = new Random(1);

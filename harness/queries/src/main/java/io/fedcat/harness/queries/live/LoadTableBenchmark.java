@@ -58,7 +58,7 @@ public final class LoadTableBenchmark extends LiveBenchmark {
     int warmUpSeconds = 180;
 
     // It measures the front on a real log; there is no gain to measure. It is off because it must fetch and start a
-    // broker. Turn it on for figures that users can expect. See journal/a-front-that-keeps-up.md.
+    // broker. Turn it on for figures that users can expect. See journal/decisions/a-front-that-keeps-up.md.
     @Option(
             names = "--kafka",
             description = "Make the log a Kafka topic, and not a directory. Maven fetches the broker.")
@@ -66,7 +66,7 @@ public final class LoadTableBenchmark extends LiveBenchmark {
 
     // It shows the front beside a renderer, which gained nothing: an early run had a p99 of 38 s without one, and 39 s
     // with it. That is why it is off. Turn it on to check a change to how they share the cache. See
-    // journal/a-front-that-keeps-up.md.
+    // journal/decisions/a-front-that-keeps-up.md.
     @Option(names = "--renderer", description = "Run a renderer beside the front.")
     boolean renderer;
 

@@ -44,7 +44,7 @@ public final class PlanningBenchmark extends LiveBenchmark {
     int warmUpSeconds = 60;
 
     // It shows what the cache of manifests gains: a median of 2.7 ms in place of 245. It is off because no engine
-    // plans without the cache. Turn it on only for that comparison. See journal/planning-from-memory.md.
+    // plans without the cache. Turn it on only for that comparison. See journal/decisions/planning-from-memory.md.
     @Option(names = "--uncached", description = "Read every manifest for every query, for comparison.")
     boolean uncached;
 

@@ -1,0 +1,567 @@
+# All entries
+
+`journal/index` writes this page.
+
+## Decisions: catalog
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A Raft log of our own](decisions/log-store.md) | 2027-01-04 | decided |  |
+| [A large state](decisions/a-large-state.md) | 2027-01-04 | decided |  |
+| [Bursts of commits](decisions/bursts-of-commits.md) | 2027-01-04 | decided |  |
+| [Flat memory](decisions/flat-memory.md) | 2027-01-04 | decided |  |
+| [Holding entries back](decisions/holding-back.md) | 2027-01-04 | decided |  |
+| [Old and empty disks](decisions/old-disks.md) | 2027-01-04 | decided |  |
+| [One Raft group, not shards](decisions/one-group.md) | 2027-01-04 | decided |  |
+| [Pins without writes](decisions/pins-without-writes.md) | 2027-01-04 | decided |  |
+| [Quick elections](decisions/quick-elections.md) | 2027-01-04 | decided |  |
+| [Read replicas](decisions/read-replicas.md) | 2027-01-04 | decided |  |
+| [Restarting](decisions/restarting.md) | 2027-01-04 | decided |  |
+| [Retry-safe ids in bounded memory](decisions/retry-safe-ids.md) | 2027-01-04 | decided |  |
+| [SOFAJRaft, with our own transport](decisions/raft-library.md) | 2027-01-04 | decided |  |
+| [Stopping a node](decisions/stopping-a-node.md) | 2027-01-04 | decided |  |
+| [Tables as the bytes that they travel as](decisions/packed-tables.md) | 2027-01-04 | decided |  |
+| [The read barrier](decisions/read-barrier.md) | 2027-01-04 | decided |  |
+| [The speed of a commit](decisions/commit-speed.md) | 2027-01-04 | decided |  |
+| [Watching a cluster without slowing it](decisions/watching-without-cost.md) | 2027-01-04 | decided |  |
+| [Where the threads run](decisions/thread-placement.md) | 2027-01-04 | decided |  |
+| [A cut in one round trip between zones](decisions/one-round-trip.md) | 2027-01-05 | decided |  |
+| [A disk that hangs](decisions/stalled-disks.md) | 2027-01-05 | decided |  |
+| [A memory budget for replies](decisions/reply-memory.md) | 2027-01-05 | decided |  |
+| [A running hash of what was applied](decisions/running-hash.md) | 2027-01-05 | decided |  |
+| [A voter that cannot reach the leader](decisions/partial-partitions.md) | 2027-01-05 | decided |  |
+| [Admission control](decisions/admission.md) | 2027-01-05 | decided |  |
+| [Applying only what the log holds](decisions/applying-only-the-log.md) | 2027-01-05 | decided |  |
+| [Checking a write's grants where it enters](decisions/forbidden-writes.md) | 2027-01-05 | decided |  |
+| [Founding and the witness on Kubernetes](decisions/kubernetes.md) | 2027-01-05 | decided |  |
+| [Generational ZGC](decisions/generational-zgc.md) | 2027-01-05 | decided |  |
+| [History on disk](decisions/history-on-disk.md) | 2027-01-05 | decided |  |
+| [Overload](decisions/overload.md) | 2027-01-05 | decided |  |
+| [Retention updates](decisions/retention-updates.md) | 2027-01-05 | decided |  |
+| [Short pauses](decisions/short-pauses.md) | 2027-01-05 | decided |  |
+| [Thin replicas](decisions/thin-replicas.md) | 2027-01-05 | decided |  |
+| [Throttling in the client](decisions/throttling.md) | 2027-01-05 | decided |  |
+| [What a cut in JSON costs](decisions/json-cuts.md) | 2027-01-05 | decided |  |
+| [What an added column costs](decisions/added-columns.md) | 2027-01-05 | decided |  |
+| [Witnesses left on former hosts](decisions/former-hosts.md) | 2027-01-05 | decided |  |
+| [Overload stops service, but harms no data](decisions/overload-stops-service-but-harms-no-data.md) | 2027-01-07 | decided |  |
+| [A log's fields say how to read them](decisions/a-logs-fields.md) | 2027-01-08 | decided |  |
+| [A replicated format level](decisions/a-replicated-format-level.md) | 2027-01-08 | in use |  |
+| [Applying a commit in a large catalog](decisions/cheaper-commits.md) | 2027-01-08 | in use |  |
+| [Quick restarts](decisions/quick-restarts.md) | 2027-01-08 | in use |  |
+| [Readers and writers together](decisions/readers-and-writers-together.md) | 2027-01-08 | in use |  |
+| [The laboratory ships apart](decisions/the-laboratory-ships-apart.md) | 2027-01-08 | in use |  |
+| [The library's timers defer to the failure detector](decisions/election-timeouts.md) | 2027-01-08 | in use |  |
+| [Types are a sealed tree, and columns are scalar](decisions/type-tree.md) | 2027-01-08 | in use |  |
+
+## Decisions: changing rows
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
+
+## Decisions: queries
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A catalog for Spark](decisions/spark.md) | 2027-01-04 | decided |  |
+| [A connector for Trino](decisions/trino.md) | 2027-01-04 | decided |  |
+| [Forty terabytes of history](decisions/large-history.md) | 2027-01-04 | decided |  |
+| [From the log to Parquet](decisions/writing-parquet.md) | 2027-01-04 | decided |  |
+| [How a cut becomes SQL](decisions/sql-on-duckdb.md) | 2027-01-04 | decided |  |
+| [What fedcat verify can prove](decisions/verifying-a-cut.md) | 2027-01-04 | decided |  |
+| [A SQL server for other people's queries](decisions/sql-server.md) | 2027-01-05 | decided |  |
+| [A float that is widened while its rows are in the log](decisions/widened-floats.md) | 2027-01-05 | decided |  |
+| [A front that keeps up with the log](decisions/a-front-that-keeps-up.md) | 2027-01-05 | decided |  |
+| [Decoding the log and the row store once](decisions/decode-once.md) | 2027-01-05 | decided |  |
+| [Living beside an Iceberg table's owner](decisions/attached-tables.md) | 2027-01-05 | decided |  |
+| [Planning a query from memory](decisions/planning-from-memory.md) | 2027-01-05 | decided |  |
+| [Showing a cut to any Iceberg engine](decisions/iceberg-rest-front.md) | 2027-01-05 | decided |  |
+| [Values that do not depend on where or how fedcat runs](decisions/values-that-do-not-change.md) | 2027-01-05 | decided |  |
+| [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md) | 2027-01-08 | decided |  |
+| [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |
+
+## Decisions: recovery
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [Backup and restore](decisions/backup-and-restore.md) | 2027-01-04 | decided |  |
+| [Checkpoints and lost rows](decisions/checkpoints-and-lost-rows.md) | 2027-01-05 | decided |  |
+| [Two catalogs at one location](decisions/catalog-id.md) | 2027-01-05 | decided |  |
+| [A change that outdates backups leaves a notice in the store](decisions/notices.md) | 2027-01-08 | in use |  |
+
+## Decisions: security
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [Checking access](decisions/checking-access.md) | 2027-01-04 | decided |  |
+| [Hostile readers](decisions/hostile-readers.md) | 2027-01-05 | decided |  |
+| [Sharing an event loop between principals](decisions/sharing-an-event-loop.md) | 2027-01-05 | decided |  |
+
+## Decisions: stores
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A log that no writer can block](decisions/log-without-locks.md) | 2027-01-04 | decided |  |
+| [Getting past a frozen SQLite writer](decisions/frozen-sqlite-writers.md) | 2027-01-04 | decided |  |
+| [Kafka, PostgreSQL and S3 behind the same three interfaces](decisions/real-stores.md) | 2027-01-04 | decided |  |
+| [Schema changes while work is in flight](decisions/schema-changes-in-flight.md) | 2027-01-04 | decided |  |
+| [Checking that a log is still the log that was published](decisions/checking-a-log.md) | 2027-01-05 | decided |  |
+| [Lost writes and damage in row stores](decisions/lost-writes-in-row-stores.md) | 2027-01-05 | decided |  |
+| [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
+| [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
+| [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
+
+## Decisions: testing
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [Checking every cut of a benchmark](decisions/checking-every-cut.md) | 2027-01-04 | decided |  |
+| [Checking the state machine](decisions/checking-the-state-machine.md) | 2027-01-04 | decided |  |
+| [Faults on one machine, without root](decisions/local-faults.md) | 2027-01-04 | decided |  |
+| [How bin/fedcat builds and starts](decisions/launcher.md) | 2027-01-04 | decided |  |
+| [How the demo knows that it passed](decisions/the-demo.md) | 2027-01-04 | decided |  |
+| [Judging histories](decisions/judging-histories.md) | 2027-01-04 | decided |  |
+| [Sending on time](decisions/sending-on-time.md) | 2027-01-04 | decided |  |
+| [Testing the gate](decisions/testing-the-gate.md) | 2027-01-04 | decided |  |
+| [Testing the promises on real processes](decisions/acceptance-tests.md) | 2027-01-04 | decided |  |
+| [The differential test](decisions/the-differential-test.md) | 2027-01-05 | decided |  |
+
+## Decisions: workers
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [Commuting manifests](decisions/commuting-manifests.md) | 2027-01-04 | decided |  |
+| [Corrections and hand-offs](decisions/corrections-and-hand-offs.md) | 2027-01-04 | decided |  |
+| [History as changes, not copies](decisions/history-as-changes.md) | 2027-01-04 | decided |  |
+| [Two tables at one location](decisions/shared-locations.md) | 2027-01-04 | decided |  |
+| [Workers take turns](decisions/workers-take-turns.md) | 2027-01-04 | decided |  |
+| [Repeating an ingest](decisions/repeating-an-ingest.md) | 2027-01-05 | decided |  |
+| [The health of tables](decisions/table-health.md) | 2027-01-05 | decided |  |
+| [Worker pools](decisions/worker-pools.md) | 2027-01-05 | decided |  |
+| [A mover that lies about its files](decisions/a-mover-that-lies-about-its-files.md) | 2027-01-06 | decided |  |
+| [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
+
+## Runs: catalog
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [The baseline](runs/the-baseline.md) | 2027-01-04 | past |  |
+| [The first round of tuning](runs/first-tuning.md) | 2027-01-04 | past |  |
+| [The second round of tuning](runs/second-tuning.md) | 2027-01-04 | past |  |
+| [An outage on one machine](runs/an-outage-on-one-machine.md) | 2027-01-05 | past |  |
+| [The larger runs](runs/larger-runs.md) | 2027-01-05 | past |  |
+| [The whole range](runs/the-whole-range.md) | 2027-01-05 | past |  |
+| [What a pause is made of](runs/what-a-pause-is-made-of.md) | 2027-01-05 | past |  |
+| [Where a replica's cut waits](runs/a-replicas-wait.md) | 2027-01-05 | past |  |
+| [Which optimizations earn their place](runs/earning-their-place.md) | 2027-01-05 | past |  |
+| [A million tables: the state machine's runs](runs/a-million-tables.md) | 2027-01-08 | past |  |
+| [Runs of torture and of the promise checker, up to 3e28f9b0](runs/torture-and-promise-checks.md) | 2027-01-08 | past |  |
+| [Speed at 7ca8048](runs/speed-at-7ca8048.md) | 2027-01-08 | past |  |
+| [Targets and weaknesses at 3e28f9b0](runs/targets-at-3e28f9b0.md) | 2027-01-08 | past |  |
+| [The Fleet on many machines](runs/the-fleet-on-many-machines.md) | 2027-01-08 | past |  |
+| [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
+
+## Runs: queries
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [The cache and the front under faults](runs/cache-and-front-under-faults.md) | 2027-01-05 | past |  |
+| [What a query through the cache still paid for](runs/query-overheads.md) | 2027-01-05 | past |  |
+| [Queries, before engines were kept warm](runs/queries-before-warm-engines.md) | 2027-01-08 | past |  |
+
+## Runs: testing
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A fair yardstick](runs/a-fair-yardstick.md) | 2027-01-05 | past |  |
+| [Measuring on busy hosts](runs/busy-hosts.md) | 2027-01-05 | past |  |
+| [The check of the promises misjudged two runs](runs/the-check-of-the-promises-misjudged-two-runs.md) | 2027-01-07 | past |  |
+
+## Runs: workers
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [The pipeline at 400,000 events a second](runs/the-pipeline.md) | 2027-01-04 | past |  |
+| [What the workers could do before records were decoded once](runs/workers-before-segments.md) | 2027-01-08 | past |  |
+
+## Bugs: catalog
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A catalog could not be loaded again](bugs/catalog/a-catalog-could-not-be-loaded-again.md) | 2027-01-06 | fixed | D6 |
+| [A commit that was answered `overloaded` was saved](bugs/catalog/overloaded-commit-was-saved.md) | 2027-01-06 | fixed | B34 |
+| [A commit that was sent without a majority applied later](bugs/catalog/a-commit-without-a-majority-applied-later.md) | 2027-01-06 | fixed | D12 |
+| [A commit was saved in another cluster](bugs/catalog/a-commit-was-saved-in-another-cluster.md) | 2027-01-06 | fixed | A4 |
+| [A failed write at the end of a copy made a follower delete its log](bugs/catalog/a-failed-copy-deleted-the-log.md) | 2027-01-06 | fixed | D5 |
+| [A flipped bit erased the rest of a voter's log](bugs/catalog/a-flipped-bit-erased-the-rest-of-a-log.md) | 2027-01-06 | fixed | A11 |
+| [A follower had no room for a snapshot](bugs/catalog/a-follower-had-no-room-for-a-snapshot.md) | 2027-01-06 | fixed | D7 |
+| [A follower refused what it had applied](bugs/catalog/a-follower-refused-what-it-had-applied.md) | 2027-01-06 | fixed | D1 |
+| [A half-fed old disk passed for complete, and saved commits were lost](bugs/catalog/a-half-fed-old-disk-passed-for-complete.md) | 2027-01-06 | fixed | N112 |
+| [A halt in the fuzz test is still unexplained](bugs/catalog/a-halt-in-the-fuzz-test-is-unexplained.md) | 2027-01-06 | open | D17 |
+| [A job took over another job's pin](bugs/catalog/a-job-took-over-another-jobs-pin.md) | 2027-01-06 | fixed | B12 |
+| [A large message never crossed a slow link](bugs/catalog/a-large-message-never-crossed-a-slow-link.md) | 2027-01-06 | fixed | D10 |
+| [A leader kept the buffers that it had sent](bugs/catalog/a-leader-kept-the-buffers-that-it-had-sent.md) | 2027-01-06 | fixed |  |
+| [A leader that paused once was sent a copy of every write that waited](bugs/catalog/paused-leader-was-sent-copies-of-all-writes.md) | 2027-01-06 | fixed | N14 |
+| [A leader's damaged snapshot spread to its followers](bugs/catalog/a-damaged-snapshot-spread-to-followers.md) | 2027-01-06 | fixed | D3 |
+| [A leader's read error halted its follower](bugs/catalog/a-leaders-read-error-halted-a-follower.md) | 2027-01-06 | fixed | D4 |
+| [A newcomer counted before it could vote](bugs/catalog/a-newcomer-counted-before-it-could-vote.md) | 2027-01-06 | fixed | D2 |
+| [A pinned cut promised too long](bugs/catalog/a-pinned-cut-promised-too-long.md) | 2027-01-06 | fixed | B22 |
+| [A read replica asked frozen voters in turn](bugs/catalog/a-replica-asked-frozen-voters-in-turn.md) | 2027-01-06 | fixed | D14 |
+| [A read replica counted a removed voter of the same name, and served a stale cut](bugs/catalog/a-round-counted-a-removed-namesake.md) | 2027-01-06 | fixed | N63 |
+| [A read replica served a table from a history that was given up](bugs/catalog/replica-served-a-history-that-was-given-up.md) | 2027-01-06 | fixed | B18 |
+| [A relay fed a removed voter of the same name, and a saved commit was lost](bugs/catalog/a-relay-fed-a-removed-namesake.md) | 2027-01-06 | fixed | N62 |
+| [A removal counted on a voter that stored nothing](bugs/catalog/a-removal-counted-on-a-voter-that-stored-nothing.md) | 2027-01-06 | fixed | D15 |
+| [A replica's certificate could hold up the roll call](bugs/catalog/signs-of-life-held-up-the-roll-call.md) | 2027-01-06 | fixed | N115 |
+| [A restarted leader behind a relay never served](bugs/catalog/a-leader-behind-a-relay-never-served.md) | 2027-01-06 | fixed | D8 |
+| [A saved commit was reported as `forbidden`](bugs/catalog/saved-commit-was-reported-as-forbidden.md) | 2027-01-06 | fixed | B27 |
+| [A second log read a renamed column as null](bugs/catalog/a-second-log-read-a-renamed-column-as-null.md) | 2027-01-06 | fixed | B8 |
+| [A stale route led a read round to a removed voter of the same name](bugs/catalog/a-stale-route-led-to-a-removed-namesake.md) | 2027-01-06 | fixed | N109 |
+| [A table in the namespace `recurring` meant a `WITH RECURSIVE` clause](bugs/catalog/a-table-in-recurring-meant-the-with-clause.md) | 2027-01-06 | fixed | N101 |
+| [A unique field's key could be guessed](bugs/catalog/a-unique-fields-key-could-be-guessed.md) | 2027-01-06 | fixed | B30 |
+| [A voter acknowledged entries that it did not store](bugs/catalog/a-voter-acknowledged-what-it-did-not-store.md) | 2027-01-06 | fixed | A28 |
+| [A voter that was restored later undid every commit](bugs/catalog/a-later-restore-undid-every-commit.md) | 2027-01-06 | fixed | N3 |
+| [A voter withdrew although a change of voters needed it](bugs/catalog/a-needed-voter-withdrew.md) | 2027-01-06 | fixed | D9 |
+| [An attachment doubled rows, or showed an old snapshot](bugs/catalog/an-attachment-doubled-rows.md) | 2027-01-06 | fixed | B16 |
+| [An earlier client read a garbled cut](bugs/catalog/an-earlier-client-read-a-garbled-cut.md) | 2027-01-06 | fixed | B13 |
+| [Clients failed beside a healthy catalog](bugs/catalog/clients-failed-beside-a-healthy-catalog.md) | 2027-01-06 | fixed | E21 |
+| [In the Python client, threads starved and a retry after a crash failed](bugs/catalog/python-threads-starved-and-retries-failed.md) | 2027-01-06 | fixed | E22 |
+| [One certificate announced hundreds of nodes](bugs/catalog/one-certificate-announced-hundreds-of-nodes.md) | 2027-01-06 | fixed | N42 |
+| [One of two voters came back empty, and both waited for an operator](bugs/catalog/one-of-two-voters-waited-for-an-operator.md) | 2027-01-06 | open | D13 |
+| [One table's dropped sources stopped its neighbours](bugs/catalog/one-tables-dropped-sources-stopped-its-neighbours.md) | 2027-01-06 | fixed | N43 |
+| [The Java client failed a cut with an old 401 or 403](bugs/catalog/the-java-client-replayed-an-old-refusal.md) | 2027-01-06 | fixed | N23 |
+| [The Python client gave up a live pin after an outage](bugs/catalog/python-gave-up-a-live-pin-after-an-outage.md) | 2027-01-06 | fixed | N111 |
+| [The leader counted writes against its heap that it never took](bugs/catalog/the-leader-counted-writes-that-it-never-took.md) | 2027-01-06 | fixed |  |
+| [The leader ended a live pin](bugs/catalog/the-leader-ended-a-live-pin.md) | 2027-01-06 | fixed | A19 |
+| [Writes queued behind a slow disk](bugs/catalog/writes-queued-behind-a-slow-disk.md) | 2027-01-06 | fixed | D16 |
+| [`cluster up` founded a second catalog beside the first](bugs/catalog/up-founded-a-second-catalog.md) | 2027-01-06 | fixed | N5 |
+| [A change of the voters hid that it may have been saved](bugs/catalog/a-change-of-the-voters-hid-that-it-may-be-saved.md) | 2027-01-07 | fixed | N223 |
+| [A date could begin with a sign and a zero](bugs/catalog/a-date-could-begin-with-a-sign-and-a-zero.md) | 2027-01-07 | fixed | N169 |
+| [A late removal undid an add that had changed nothing](bugs/catalog/a-late-removal-undid-an-add-that-changed-nothing.md) | 2027-01-07 | fixed | D20 |
+| [A late removal undid an add that was confirmed afterwards](bugs/catalog/a-late-removal-undid-a-confirmed-add.md) | 2027-01-07 | fixed | N152 |
+| [A leader that went wrong served until the next comparison](bugs/catalog/a-leader-that-went-wrong-served-until-the-next-comparison.md) | 2027-01-07 | fixed |  |
+| [A removed voter of the same name outdated its successor's witness](bugs/catalog/a-removed-namesake-outdated-the-witness.md) | 2027-01-07 | fixed | D19 |
+| [A removed voter of the same name shared the witness](bugs/catalog/a-removed-namesake-shared-the-witness.md) | 2027-01-07 | fixed | N151 |
+| [A replacement that had added a voter said that nothing had changed](bugs/catalog/a-replacement-that-had-added-a-voter-said-that-nothing-had-changed.md) | 2027-01-07 | fixed | N180 |
+| [A replica's questions filled the voters' heaps](bugs/catalog/a-replicas-questions-filled-the-voters-heaps.md) | 2027-01-07 | fixed | N181 |
+| [A retention ended the voters](bugs/catalog/a-retention-ended-the-voters.md) | 2027-01-07 | fixed | N162 |
+| [A sole voter without its file of votes led in an old term](bugs/catalog/a-sole-voter-without-its-vote-file-led-in-an-old-term.md) | 2027-01-07 | fixed | D18 |
+| [An earlier reader of binary cuts decoded another table](bugs/catalog/an-earlier-reader-decoded-another-table.md) | 2027-01-07 | fixed | N210 |
+| [An emoji in a name was garbled](bugs/catalog/an-emoji-in-a-name-was-garbled.md) | 2027-01-07 | fixed | N202 |
+| [An upgraded leader never served](bugs/catalog/an-upgraded-leader-never-served.md) | 2027-01-07 | fixed | N182 |
+| [Distant voters elect for ever](bugs/catalog/distant-voters-elect-for-ever.md) | 2027-01-07 | fixed | N183 |
+| [The Python client gave up on a healthy catalog](bugs/catalog/the-python-client-gave-up-on-a-healthy-catalog.md) | 2027-01-07 | fixed | N154 |
+| [The schema storm could not know a field's salt](bugs/catalog/the-schema-storm-could-not-know-a-salt.md) | 2027-01-07 | fixed | N168 |
+| [A YAML alias was read as its name](bugs/catalog/yaml-aliases.md) | 2027-01-08 | fixed |  |
+| [A change of the voters got no answer](bugs/catalog/a-change-of-voters-got-no-answer.md) | 2027-01-08 | fixed |  |
+| [A hand-off's counts did not add up](bugs/catalog/a-hand-offs-counts-did-not-add-up.md) | 2027-01-08 | fixed |  |
+| [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
+
+## Bugs: queries
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A cached table kept its old schema in Spark](bugs/queries/a-cached-table-kept-its-schema-in-spark.md) | 2027-01-06 | fixed | N1 |
+| [A cleaned temporary directory broke a runner](bugs/queries/a-cleaned-temporary-directory-broke-a-runner.md) | 2027-01-06 | fixed | N27 |
+| [A constant of over 20 million characters failed its query](bugs/queries/a-long-constant-failed-its-query.md) | 2027-01-06 | fixed | N99 |
+| [A file store that was attached later closed its table to the front](bugs/queries/a-later-file-store-closed-the-front.md) | 2027-01-06 | fixed | N110 |
+| [A file that was piped into `fedcat sql` read as empty](bugs/queries/a-piped-file-read-as-empty.md) | 2027-01-06 | fixed | B20 |
+| [A flipped bit in a footer made a column read as nulls](bugs/queries/a-flipped-bit-in-a-footer-read-as-nulls.md) | 2027-01-06 | fixed | B44 |
+| [A flipped bit reached stock engines, and running queries](bugs/queries/a-flipped-bit-reached-stock-engines.md) | 2027-01-06 | fixed | B14 |
+| [A front that was paused served files that had been collected](bugs/queries/a-paused-front-served-collected-files.md) | 2027-01-06 | fixed | E38 |
+| [A killed SQL server left its runner's files](bugs/queries/a-killed-sql-server-left-its-runners-files.md) | 2027-01-06 | fixed | N28 |
+| [A name in `temp` meant something else](bugs/queries/a-name-in-temp-meant-something-else.md) | 2027-01-06 | fixed | N25 |
+| [A pipe whose name a query computed read as empty](bugs/queries/a-pipe-with-a-computed-name-read-as-empty.md) | 2027-01-06 | fixed | B39 |
+| [A prepared query with a parameter returned other columns](bugs/queries/a-prepared-query-returned-other-columns.md) | 2027-01-06 | fixed | B5 |
+| [A query could not be cancelled once it streamed](bugs/queries/a-streaming-query-could-not-be-cancelled.md) | 2027-01-06 | fixed | N8 |
+| [A signal to the SQL server and its runners ended queries without their grace](bugs/queries/a-signal-to-the-runners-ended-their-queries.md) | 2027-01-06 | fixed | N86 |
+| [A table's changes listed only its recent rows](bugs/queries/a-list-of-changes-had-only-recent-rows.md) | 2027-01-06 | fixed | B41 |
+| [A text lost its Unicode spaces after a comment with an apostrophe](bugs/queries/a-text-lost-its-unicode-spaces.md) | 2027-01-06 | fixed | N15 |
+| [A timestamp that was bound through JDBC arrived in January 1970](bugs/queries/a-bound-timestamp-arrived-in-1970.md) | 2027-01-06 | fixed | B1 |
+| [A trigger dropped a lane's bookkeeping, and the write was saved](bugs/queries/a-trigger-dropped-a-lanes-bookkeeping.md) | 2027-01-06 | fixed | N98 |
+| [Adding a column closed a table with attached history to the front](bugs/queries/an-added-column-closed-the-front.md) | 2027-01-06 | fixed | E26 |
+| [Bound parameters changed their values](bugs/queries/bound-parameters-changed-their-values.md) | 2027-01-06 | fixed | B4 |
+| [Deleting the cache failed queries](bugs/queries/deleting-the-cache-failed-queries.md) | 2027-01-06 | open | E15 |
+| [Flink lost -0.0 under a filter, and cut times](bugs/queries/flink-lost-negative-zero.md) | 2027-01-06 | fixed | B38 |
+| [Infinity printed as a year, and a variant as Java's text](bugs/queries/infinity-printed-as-a-year.md) | 2027-01-06 | fixed | B41 |
+| [JDBC cut a bound timestamp to milliseconds](bugs/queries/jdbc-cut-a-bound-timestamp.md) | 2027-01-06 | fixed | B37 |
+| [JDBC cut a fraction that was bound to a bigint](bugs/queries/jdbc-cut-a-fraction-bound-to-a-bigint.md) | 2027-01-06 | fixed | B42 |
+| [JDBC read another day, or another time](bugs/queries/jdbc-read-another-day-or-time.md) | 2027-01-06 | fixed | B45 |
+| [JDBC read another instant outside UTC](bugs/queries/jdbc-read-another-instant-outside-utc.md) | 2027-01-06 | fixed | B3 |
+| [One 401 ended a long query's attempts to keep its pin](bugs/queries/one-401-ended-a-querys-pin.md) | 2027-01-06 | fixed | E36 |
+| [One bad value closed a table to the front](bugs/queries/one-bad-value-closed-the-front.md) | 2027-01-06 | fixed | E24 |
+| [One dead store blocked the front and the folds, and a query waited for a silent cache](bugs/queries/a-dead-store-blocked-other-tables.md) | 2027-01-06 | fixed | E14 |
+| [Other spellings of `SHOW TABLES` listed no table](bugs/queries/show-tables-listed-none.md) | 2027-01-06 | fixed | N16 |
+| [Spark let go of a cut before an iterator or an RDD had read it](bugs/queries/spark-let-go-of-a-cut-before-reading-it.md) | 2027-01-06 | fixed | N2 |
+| [Spark missed attached rows under a filter on a UUID](bugs/queries/spark-missed-attached-rows-by-uuid.md) | 2027-01-06 | fixed | B33 |
+| [Spark skipped an attached file that held -0.0](bugs/queries/spark-skipped-an-attached-negative-zero.md) | 2027-01-06 | fixed | B35 |
+| [Spark skipped an attached file that held NaN](bugs/queries/spark-skipped-an-attached-nan.md) | 2027-01-06 | fixed | B43 |
+| [Stock engines lost rows once they had moved](bugs/queries/stock-engines-lost-moved-rows.md) | 2027-01-06 | fixed | B7 |
+| [Tables in `temp`, `system`, `memory` and `information_schema` could not be queried](bugs/queries/tables-in-duckdbs-own-namespaces-could-not-be-queried.md) | 2027-01-06 | fixed | B19 |
+| [The Spark plugin decoded a renamed column with the type of its successor](bugs/queries/spark-decoded-a-renamed-column-with-another-type.md) | 2027-01-06 | fixed | B2 |
+| [The checksums of an attached file's pages were ignored](bugs/queries/attached-page-checksums-were-ignored.md) | 2027-01-06 | fixed | B15 |
+| [Through the connector, Trino lost rows of a join on floats](bugs/queries/trino-lost-rows-of-a-join-on-floats.md) | 2027-01-06 | fixed | N94 |
+| [Trino lost a float that was -0.0](bugs/queries/trino-lost-a-float-that-was-negative-zero.md) | 2027-01-06 | fixed | B46 |
+| [Trino was denied a table with a capital in its name](bugs/queries/trino-was-denied-a-name-with-a-capital.md) | 2027-01-06 | fixed | E27 |
+| [Truncating a date by the hour lost rows](bugs/queries/truncating-a-date-lost-rows.md) | 2027-01-06 | fixed | N7 |
+| [`SHOW TABLES` ignored the version](bugs/queries/show-tables-ignored-the-version.md) | 2027-01-06 | fixed | B31 |
+| [`fedcat sql` answered from another catalog](bugs/queries/sql-answered-from-another-catalog.md) | 2027-01-06 | fixed | N95 |
+| [`fedcat sql` missed an attached file's NaN rows](bugs/queries/sql-missed-an-attached-files-nan-rows.md) | 2027-01-06 | fixed | N102 |
+| [`fedcat up` left dead services, orphans and half-founded clusters](bugs/queries/up-left-dead-services.md) | 2027-01-06 | fixed | E20 |
+| [A column that the owner added too closed a table to the front](bugs/queries/a-column-that-the-owner-added-too-closed-the-front.md) | 2027-01-07 | fixed | E46 |
+| [A damaged copy of an attached file was served for good](bugs/queries/a-damaged-copy-was-served-for-good.md) | 2027-01-07 | fixed | N170 |
+| [A dollar sign in a name cost a text its Unicode spaces](bugs/queries/a-dollar-in-a-name-cost-a-text-its-unicode-spaces.md) | 2027-01-07 | fixed | N142 |
+| [A first file store of its own closed a table to the front](bugs/queries/a-first-own-file-store-closed-the-front.md) | 2027-01-07 | fixed | N144 |
+| [A forged frame ended the pool and the front](bugs/queries/a-forged-frame-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N204 |
+| [A forged manifest or footer could fill the heap](bugs/queries/a-forged-manifest-or-footer-could-fill-the-heap.md) | 2027-01-07 | open | N146 |
+| [A tenant's metadata file ended the pool and the front](bugs/queries/a-tenants-metadata-file-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N145 |
+| [DuckDB rewrote two rare filters wrongly](bugs/queries/duckdb-rewrote-two-rare-filters-wrongly.md) | 2027-01-07 | fixed | N147 |
+| [DuckDB's threads had no class loader](bugs/queries/duckdbs-threads-had-no-class-loader.md) | 2027-01-07 | fixed | N213 |
+| [Flink orders strings in two ways](bugs/queries/flink-orders-strings-in-two-ways.md) | 2027-01-07 | fixed |  |
+| [JDBC bound the next day](bugs/queries/jdbc-bound-the-next-day.md) | 2027-01-07 | fixed | N200 |
+| [JDBC read a nested date as a number](bugs/queries/jdbc-read-a-nested-date-as-a-number.md) | 2027-01-07 | fixed | N141 |
+| [JDBC rounded a decimal half as a double](bugs/queries/jdbc-rounded-a-decimal-half-as-a-double.md) | 2027-01-07 | fixed | N140 |
+| [One publish ended the pool and the front](bugs/queries/one-publish-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N167 |
+| [Publishes at the limit still ended the front](bugs/queries/publishes-at-the-limit-ended-the-front.md) | 2027-01-07 | fixed | N236 |
+| [Stock Spark fails on a reserved name](bugs/queries/stock-spark-fails-on-a-reserved-name.md) | 2027-01-07 | open | N201 |
+| [Attached files were cast, read as null, or skipped by false bounds](bugs/queries/other-writers-parquet.md) | 2027-01-08 | fixed |  |
+| [Polars' filters lost rows on times and decimals](bugs/queries/polars-filters-lost-rows.md) | 2027-01-08 | fixed |  |
+| [Reading through the front damaged the owner's Iceberg table](bugs/queries/the-front-damaged-an-owners-table.md) | 2027-01-08 | fixed |  |
+
+## Bugs: recovery
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A catalog that went back erased a lane's last write, and its drop deleted forgotten rows](bugs/recovery/a-catalog-that-went-back-erased-a-lanes-last-write.md) | 2027-01-06 | fixed | A32 |
+| [A column that was added again after a restore read the lost column's values](bugs/recovery/a-column-added-again-after-a-restore-read-old-values.md) | 2027-01-06 | fixed | E39 |
+| [A column that was added between two restores showed the values of a lost one](bugs/recovery/a-column-added-between-two-restores-showed-lost-values.md) | 2027-01-06 | fixed | N57 |
+| [A dropped column stopped a restored lane](bugs/recovery/a-dropped-column-stopped-a-restored-lane.md) | 2027-01-06 | fixed | N6 |
+| [A dropped table was never freed after a pool's restart or a restore](bugs/recovery/a-dropped-table-was-never-freed.md) | 2027-01-06 | fixed | E16 |
+| [A forgotten table's keep mark stopped a shared log for ever](bugs/recovery/a-forgotten-tables-keep-mark-stayed-for-ever.md) | 2027-01-06 | fixed | N60 |
+| [A log that was attached again lost its marks](bugs/recovery/a-log-attached-again-lost-its-marks.md) | 2027-01-06 | fixed | B9 |
+| [A lost catalog's note spared the search for copies](bugs/recovery/a-lost-catalogs-note-spared-the-search-for-copies.md) | 2027-01-06 | fixed | N117 |
+| [A mover's clock decided whether a restore was safe](bugs/recovery/a-movers-clock-decided-a-restore.md) | 2027-01-06 | fixed | A27 |
+| [A publish with the revision 0 erased a lane's revision](bugs/recovery/a-publish-erased-a-lanes-revision.md) | 2027-01-06 | fixed | N61 |
+| [A quarantined copy wrote to the original's log](bugs/recovery/a-quarantined-copy-wrote-to-the-originals-log.md) | 2027-01-06 | fixed | B17 |
+| [A refused check held the original's log for ever](bugs/recovery/a-refused-check-held-the-originals-log.md) | 2027-01-06 | fixed | E17 |
+| [A repeated ingest skipped rows after a restore](bugs/recovery/a-repeated-ingest-skipped-rows-after-a-restore.md) | 2027-01-06 | fixed | A7 |
+| [A restore was hidden from readers](bugs/recovery/a-restore-was-hidden-from-readers.md) | 2027-01-06 | fixed | B21 |
+| [A restored column read the values of its successor](bugs/recovery/a-restored-column-read-its-successors-values.md) | 2027-01-06 | fixed | N104 |
+| [A restored copy freed the original's dropped table](bugs/recovery/a-trial-copy-freed-the-originals-dropped-table.md) | 2027-01-06 | fixed | N114 |
+| [A salvage called a broken log sound](bugs/recovery/a-salvage-called-a-broken-log-sound.md) | 2027-01-06 | fixed | N37 |
+| [A salvage called a log with a hole sound](bugs/recovery/a-salvage-called-a-log-with-a-hole-sound.md) | 2027-01-06 | fixed | N54 |
+| [A salvage doubled the rows of a renamed log](bugs/recovery/a-salvage-doubled-the-rows-of-a-renamed-log.md) | 2027-01-06 | fixed | N36 |
+| [A salvage doubled the rows of a renamed log that had lost a column](bugs/recovery/a-salvage-doubled-rows-that-had-lost-a-column.md) | 2027-01-06 | fixed | N55 |
+| [A salvage emptied a column whose values the log still had](bugs/recovery/a-salvage-emptied-a-column-that-the-log-had.md) | 2027-01-06 | fixed | N58 |
+| [A salvage erased a saved write](bugs/recovery/a-salvage-erased-a-saved-write.md) | 2027-01-06 | fixed | A17 |
+| [A salvage gave up records that could be read](bugs/recovery/a-salvage-gave-up-records-that-could-be-read.md) | 2027-01-06 | fixed | N35 |
+| [A salvage let the collector free the last copy of a lost file's rows](bugs/recovery/a-salvage-let-the-collector-free-the-last-copy.md) | 2027-01-06 | fixed | N34 |
+| [A salvage missed the lanes that a row store was given after the backup](bugs/recovery/a-salvage-missed-lanes-added-after-the-backup.md) | 2027-01-06 | fixed | N58 |
+| [A salvage preferred a record to its corrected row in a second file store](bugs/recovery/a-salvage-undid-a-correction-in-a-second-file-store.md) | 2027-01-06 | fixed | N56 |
+| [A salvage took a former log's rows for records of the present one](bugs/recovery/a-salvage-left-out-a-former-logs-rows.md) | 2027-01-06 | fixed | N58 |
+| [A salvage took another restore's rows for its own](bugs/recovery/a-salvage-took-another-restores-rows.md) | 2027-01-06 | fixed | N59 |
+| [A second restore nulled a column that the first had saved](bugs/recovery/a-second-restore-nulled-a-column.md) | 2027-01-06 | fixed | N116 |
+| [A second restore of one backup got no row back](bugs/recovery/a-second-restore-of-one-backup-got-no-row-back.md) | 2027-01-06 | fixed | N59 |
+| [A table that was lifted first trimmed the rows of one in quarantine](bugs/recovery/a-lifted-table-trimmed-a-quarantined-tables-rows.md) | 2027-01-06 | fixed | N17 |
+| [A trial copy's new table trimmed the original's rows](bugs/recovery/a-trial-copys-new-table-trimmed-the-originals-rows.md) | 2027-01-06 | fixed | N18 |
+| [After a restore, a row store refused every writer](bugs/recovery/a-restored-row-store-refused-every-writer.md) | 2027-01-06 | fixed | E7 |
+| [After a restore, the collector deleted the only copy of later rows](bugs/recovery/a-restore-deleted-later-rows.md) | 2027-01-06 | fixed | A16 |
+| [After a restore, the collector trimmed the only copy of a later column](bugs/recovery/a-restore-let-the-collector-trim-a-later-column.md) | 2027-01-06 | fixed | A30 |
+| [After a row store was salvaged, the collector trimmed the log that had its rows](bugs/recovery/a-salvaged-row-stores-log-was-trimmed.md) | 2027-01-06 | fixed | A34 |
+| [An old backup brought back no row, and one lost file ended a table](bugs/recovery/an-old-backup-brought-back-no-row.md) | 2027-01-06 | fixed | A24 |
+| [An upgraded table moved its first rows into an unmounted disk](bugs/recovery/an-upgraded-table-moved-rows-into-an-unmounted-disk.md) | 2027-01-06 | fixed | N61 |
+| [Checking an older backup spoiled the salvage of a newer one](bugs/recovery/checking-an-older-backup-spoiled-a-newer-one.md) | 2027-01-06 | fixed | N59 |
+| [Dropping a salvaged table freed the last copy of its lost rows](bugs/recovery/a-drop-freed-what-a-salvage-had-kept.md) | 2027-01-06 | fixed | N52 |
+| [Replacing every column refused a hand-off](bugs/recovery/replacing-every-column-refused-a-hand-off.md) | 2027-01-06 | fixed | E29 |
+| [The check of a backup dropped a column](bugs/recovery/a-check-dropped-a-column.md) | 2027-01-06 | fixed | A14 |
+| [The documented way out of a truncated log skipped new records](bugs/recovery/the-way-out-of-a-truncation-skipped-new-records.md) | 2027-01-06 | fixed | A23 |
+| [The old catalog's collector deleted the restored catalog's rows](bugs/recovery/the-old-collector-deleted-restored-rows.md) | 2027-01-06 | fixed | A15 |
+| [Two stagings shared a revision](bugs/recovery/two-stagings-shared-a-revision.md) | 2027-01-06 | fixed | B28 |
+| [`verify` counted the positions that a log had skipped as lost rows](bugs/recovery/verify-counted-skipped-positions-as-lost.md) | 2027-01-06 | fixed | N61 |
+| [A check advised discarding a log that a salvage needed](bugs/recovery/a-check-advised-discarding-a-log.md) | 2027-01-07 | fixed | N173 |
+| [A collected column stopped a salvage](bugs/recovery/a-collected-column-stopped-a-salvage.md) | 2027-01-07 | fixed | N172 |
+| [A column showed what the restore of an older backup wrote under its id](bugs/recovery/a-column-showed-an-older-restores-values.md) | 2027-01-07 | fixed | N174 |
+| [A failback revived rows that were given up](bugs/recovery/a-failback-revived-rows-that-were-given-up.md) | 2027-01-07 | fixed | N216 |
+| [A forced salvage doubled rows](bugs/recovery/a-forced-salvage-doubled-rows.md) | 2027-01-07 | fixed | N247, N250 |
+| [A long record stops a salvage that does not need it](bugs/recovery/a-long-record-stops-a-salvage.md) | 2027-01-07 | fixed | N249 |
+| [A relocated store lacked the marker that its backup knew](bugs/recovery/a-relocated-store-lacked-the-backups-marker.md) | 2027-01-07 | fixed | N243 |
+| [A relocation ended what a salvage kept](bugs/recovery/a-relocation-ended-what-a-salvage-kept.md) | 2027-01-07 | fixed | N192 |
+| [A remapped new column showed a lost column's values](bugs/recovery/a-remapped-new-column-showed-a-lost-ones-values.md) | 2027-01-07 | fixed | N225 |
+| [A salvage brought nothing back from a detached log](bugs/recovery/a-salvage-brought-nothing-back-from-a-detached-log.md) | 2027-01-07 | fixed | N240 |
+| [A salvage doubled rows after a remap](bugs/recovery/a-salvage-doubled-rows-after-a-remap.md) | 2027-01-07 | fixed | B47 |
+| [A salvage left nulls that the log could fill](bugs/recovery/a-salvage-left-nulls-that-the-log-could-fill.md) | 2027-01-07 | fixed | N176 |
+| [A salvage left out what the restore of an older backup had moved](bugs/recovery/a-salvage-left-out-what-an-older-restore-moved.md) | 2027-01-07 | fixed | N177 |
+| [A salvage left rows to a log that had gone back and grown again](bugs/recovery/a-salvage-left-rows-to-a-log-that-had-grown-again.md) | 2027-01-07 | fixed | N190 |
+| [A salvage left rows to a log that lacked them](bugs/recovery/a-salvage-left-rows-to-a-log-that-lacked-them.md) | 2027-01-07 | fixed | N165 |
+| [A salvage missed a field that came after its backup](bugs/recovery/a-salvage-missed-a-field-that-came-after-its-backup.md) | 2027-01-07 | fixed | N227 |
+| [A salvage missed a log that was relocated after its backup](bugs/recovery/a-salvage-missed-a-relocated-log.md) | 2027-01-07 | fixed | N241 |
+| [A salvage missed a store that came after its backup](bugs/recovery/a-salvage-missed-a-store-that-came-after-its-backup.md) | 2027-01-07 | fixed | A36 |
+| [A salvage nulled a column when two lost catalogs had each dropped one](bugs/recovery/two-lost-catalogs-each-dropped-a-column.md) | 2027-01-07 | fixed | N120 |
+| [A salvage revived the lost catalog's rows](bugs/recovery/a-salvage-revived-the-lost-catalogs-rows.md) | 2027-01-07 | fixed | N178 |
+| [A salvage rounded a float that was widened after the backup](bugs/recovery/a-salvage-rounded-a-widened-float.md) | 2027-01-07 | fixed | N171 |
+| [A salvage took a snapshot from before a loss](bugs/recovery/a-salvage-took-a-snapshot-from-before-a-loss.md) | 2027-01-07 | fixed | N175 |
+| [A salvage undid corrections from before its backup](bugs/recovery/a-salvage-undid-corrections-from-before-its-backup.md) | 2027-01-07 | fixed | B50 |
+| [A salvage was refused on an emptied partition](bugs/recovery/a-salvage-was-refused-on-an-emptied-partition.md) | 2027-01-07 | fixed | N164 |
+| [A salvage was stuck after two other salvages](bugs/recovery/a-salvage-was-stuck-after-two-other-salvages.md) | 2027-01-07 | fixed | N179 |
+| [A second restore lets a write strand rows](bugs/recovery/a-second-restore-lets-a-write-strand-rows.md) | 2027-01-07 | fixed | N248 |
+| [A second salvage doubled rows](bugs/recovery/a-second-salvage-doubled-rows.md) | 2027-01-07 | fixed | B51 |
+| [A sound backup was called damaged](bugs/recovery/a-sound-backup-was-called-damaged.md) | 2027-01-07 | fixed | N184 |
+| [A widening showed another column's values](bugs/recovery/a-widening-showed-another-columns-values.md) | 2027-01-07 | fixed | N121 |
+| [A write came before the salvage of a new lane](bugs/recovery/a-write-came-before-the-salvage-of-a-new-lane.md) | 2027-01-07 | fixed | N166 |
+| [Nothing says which column a producer meant](bugs/recovery/nothing-says-which-column-a-producer-meant.md) | 2027-01-07 | fixed | B48 |
+| [The documents said to delete metadata that was in use](bugs/recovery/the-documents-said-to-delete-metadata-in-use.md) | 2027-01-07 | fixed | N161 |
+| [Three finds of the last check](bugs/recovery/three-finds-of-the-last-check.md) | 2027-01-07 | open | N251, N252, N253 |
+| [Writers did not wait for a salvage](bugs/recovery/writers-did-not-wait-for-a-salvage.md) | 2027-01-07 | fixed | N244, N245, N246 |
+| [An export doubled a row that had been ingested again](bugs/recovery/an-export-doubled-a-row-that-was-ingested-again.md) | 2027-01-08 | fixed |  |
+| [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
+
+## Bugs: security
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A JWT with many groups was refused](bugs/security/a-jwt-with-many-groups-was-refused.md) | 2027-01-06 | fixed | E23 |
+| [A raced link had SQLite delete another lane's rows](bugs/security/a-raced-link-deleted-another-lanes-rows.md) | 2027-01-06 | fixed | C21 |
+| [A raced link had SQLite delete the rows of a lane with plain names](bugs/security/a-raced-link-deleted-a-plain-lanes-rows.md) | 2027-01-06 | fixed | C21 |
+| [A read replica's certificate was sent the operator's key](bugs/security/a-replicas-certificate-was-sent-the-operators-key.md) | 2027-01-06 | fixed | C22 |
+| [A refusal showed another table's location](bugs/security/a-refusal-showed-another-tables-location.md) | 2027-01-06 | fixed | C14 |
+| [A replica's certificate was as good as the operator's key](bugs/security/a-replicas-certificate-was-as-good-as-the-operators-key.md) | 2027-01-06 | fixed | C12 |
+| [A restore revived revoked keys and grants unasked](bugs/security/a-restore-revived-keys-and-grants.md) | 2027-01-06 | fixed | C7 |
+| [A schema registry's password reached readers](bugs/security/registry-password-reached-readers.md) | 2027-01-06 | fixed | C13 |
+| [A single worker copied another tenant's log](bugs/security/single-workers-opened-any-store.md) | 2027-01-06 | fixed | C20 |
+| [A step of the clock kept a withdrawn key](bugs/security/a-step-of-the-clock-kept-a-withdrawn-key.md) | 2027-01-06 | fixed | C16 |
+| [A tenant's links were followed](bugs/security/a-tenants-links-were-followed.md) | 2027-01-06 | fixed | C3 |
+| [An id that the budget had pushed out applied again](bugs/security/an-evicted-id-applied-again.md) | 2027-01-06 | fixed | N9 |
+| [Another tenant's troubled tables hid one's own](bugs/security/another-tenants-troubled-tables-hid-ones-own.md) | 2027-01-06 | fixed | B24 |
+| [Any reader's pin stopped all collection](bugs/security/any-reader-stopped-all-collection.md) | 2027-01-06 | fixed | C10 |
+| [Any writer could report a table healthy](bugs/security/any-writer-could-report-a-table-healthy.md) | 2027-01-06 | fixed | C15 |
+| [Dropped sources and pins were in no budget](bugs/security/dropped-sources-and-pins-were-in-no-budget.md) | 2027-01-06 | fixed | C17 |
+| [Every user of the machine could read spilled rows and a node's data](bugs/security/other-users-could-read-spilled-rows.md) | 2027-01-06 | fixed | C11 |
+| [One query ended the SQL server, held its slots for hours, or took 30 times its memory](bugs/security/one-query-ended-the-sql-server.md) | 2027-01-06 | fixed | C8 |
+| [One small commit ended every voter](bugs/security/one-small-commit-ended-every-voter.md) | 2027-01-06 | fixed | C4 |
+| [One table's writer took its neighbours' claims](bugs/security/one-tables-writer-took-its-neighbours-claims.md) | 2027-01-06 | fixed | C18 |
+| [One tenant used up what all share](bugs/security/one-tenant-used-up-what-all-share.md) | 2027-01-06 | fixed | C9 |
+| [One tenant's commits got everybody's pins refused](bugs/security/one-tenants-commits-refused-everybodys-pins.md) | 2027-01-06 | fixed | C19 |
+| [One tenant's unread rows stopped all others' large rows](bugs/security/unread-rows-stopped-other-tenants-large-rows.md) | 2027-01-06 | fixed | N26 |
+| [Shared processes opened any store that a tenant named](bugs/security/shared-processes-opened-any-store.md) | 2027-01-06 | fixed | C2 |
+| [Strangers took a voter's open files, and wedged the SQL server](bugs/security/strangers-took-a-voters-open-files.md) | 2027-01-06 | fixed | C6 |
+| [The SQL server handed out its freed memory](bugs/security/the-sql-server-handed-out-freed-memory.md) | 2027-01-06 | fixed | C1 |
+| [The writer of one table used up the history and the grants of its namespace](bugs/security/the-writer-of-one-table-used-up-its-namespaces-history.md) | 2027-01-06 | fixed | C23 |
+| [Wide tables ended every voter](bugs/security/wide-tables-ended-every-voter.md) | 2027-01-06 | fixed | C5 |
+| [A JWT outlived the key that signed it](bugs/security/a-jwt-outlived-the-key-that-signed-it.md) | 2027-01-07 | fixed | N153 |
+| [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-the-trimming-of-a-log.md) | 2027-01-07 | open | C24 |
+| [Each change of credentials left a store's client open](bugs/security/changed-credentials-left-a-client-open.md) | 2027-01-07 | fixed | N135 |
+| [One tenant filled the front's heap](bugs/security/one-tenant-filled-the-fronts-heap.md) | 2027-01-07 | fixed | N160 |
+
+## Bugs: stores
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A Kafka location at another service's port ended pools and fronts](bugs/stores/a-kafka-location-at-another-port-ended-pools.md) | 2027-01-06 | fixed | E10 |
+| [A SQLite lane that was put back slowly stayed lost](bugs/stores/a-lane-that-was-put-back-slowly-stayed-lost.md) | 2027-01-06 | fixed | N21 |
+| [A cancelled commit was confirmed without the synchronous standby](bugs/stores/a-cancelled-commit-was-confirmed-without-the-standby.md) | 2027-01-06 | fixed | N96 |
+| [A correction claimed a wide row store lane by lane](bugs/stores/a-correction-claimed-a-wide-store-lane-by-lane.md) | 2027-01-06 | fixed | N50 |
+| [A frozen query stopped the writers of a PostgreSQL lane](bugs/stores/a-frozen-query-stopped-postgres-writers.md) | 2027-01-06 | fixed | E13 |
+| [A garbled reply from a broker could end a pool](bugs/stores/a-garbled-reply-from-a-broker-could-end-a-pool.md) | 2027-01-06 | fixed |  |
+| [A log that was put back from a copy went unnoticed](bugs/stores/a-log-that-was-put-back-went-unnoticed.md) | 2027-01-06 | fixed | A12 |
+| [A new table made the holds' topic again, and its collector trimmed an older table's rows](bugs/stores/a-new-table-made-the-holds-topic-again.md) | 2027-01-06 | fixed | A31 |
+| [A pause sealed a SQLite lane for good](bugs/stores/a-pause-sealed-a-sqlite-lane-for-good.md) | 2027-01-06 | fixed | E12 |
+| [A process wrote to a SQLite file that had been replaced](bugs/stores/a-process-wrote-to-a-sqlite-file-that-was-replaced.md) | 2027-01-06 | fixed | A10 |
+| [A publication of all tables stopped the row store](bugs/stores/a-publication-stopped-the-row-store.md) | 2027-01-06 | fixed | E31 |
+| [A question mark in a location deleted other tables' files](bugs/stores/a-question-mark-deleted-other-tables-files.md) | 2027-01-06 | fixed | A1 |
+| [A quiet Kafka lane kept the weak mark of an earlier release](bugs/stores/a-quiet-lane-kept-an-earlier-releases-mark.md) | 2027-01-06 | fixed | N61 |
+| [A row from the future held back its lane](bugs/stores/a-row-from-the-future-held-back-its-lane.md) | 2027-01-06 | fixed | E19 |
+| [A slow correction was taken for a hung one, in every try](bugs/stores/a-slow-correction-was-taken-for-hung.md) | 2027-01-06 | fixed | N19 |
+| [A slow link to PostgreSQL failed every read](bugs/stores/a-slow-link-to-postgres-failed-every-read.md) | 2027-01-06 | fixed | N113 |
+| [A step of the clock cut processes off from Kafka](bugs/stores/a-step-of-the-clock-cut-processes-off-from-kafka.md) | 2027-01-06 | fixed | E35 |
+| [A table named `metadata` stopped its neighbours](bugs/stores/a-table-named-metadata-stopped-its-neighbours.md) | 2027-01-06 | fixed | E33 |
+| [A topic's own retention deleted confirmed rows](bugs/stores/a-topics-retention-deleted-confirmed-rows.md) | 2027-01-06 | fixed | A26 |
+| [After Kafka was put back from a copy, a collector trimmed another table's rows](bugs/stores/a-restore-of-kafka-forgot-a-hold.md) | 2027-01-06 | fixed | A29 |
+| [An ingest doubled rows in Kafka](bugs/stores/an-ingest-doubled-rows-in-kafka.md) | 2027-01-06 | fixed | A9 |
+| [An ingest was confirmed although PostgreSQL had dropped its revision](bugs/stores/a-trigger-dropped-a-saved-revision.md) | 2027-01-06 | fixed | N24 |
+| [An old floor refused the new records of a truncated log](bugs/stores/an-old-floor-refused-a-truncated-log.md) | 2027-01-06 | fixed | E18 |
+| [Lanes without partitions stopped a Kafka log](bugs/stores/lanes-without-partitions-stopped-a-kafka-log.md) | 2027-01-06 | fixed | E30 |
+| [One record stopped all lanes of its block](bugs/stores/one-record-stopped-all-lanes-of-its-block.md) | 2027-01-06 | fixed | E8 |
+| [One short reply from S3 ended a table](bugs/stores/one-short-reply-ended-a-table.md) | 2027-01-06 | fixed | A25 |
+| [Repairing one table hid a truncation from another](bugs/stores/repairing-one-table-hid-a-truncation-from-another.md) | 2027-01-06 | fixed | N12 |
+| [Rows of a megabyte in PostgreSQL ended every pool](bugs/stores/large-rows-in-postgres-ended-every-pool.md) | 2027-01-06 | fixed | E42 |
+| [The first use of S3 failed on another library's thread](bugs/stores/the-first-use-of-s3-failed-on-a-foreign-thread.md) | 2027-01-06 | fixed | E2 |
+| [The local PostgreSQL did not start again on a busy machine](bugs/stores/postgres-did-not-start-again-on-a-busy-machine.md) | 2027-01-06 | fixed | N78 |
+| [The loss of the holds' topic let a collector trim another table's rows](bugs/stores/the-holds-topic-could-be-lost.md) | 2027-01-06 | fixed | A13 |
+| [The survey passed a row store whose rows had been removed](bugs/stores/the-survey-passed-an-emptied-row-store.md) | 2027-01-06 | fixed | N10 |
+| [The way back from a lagging standby lost saved rows](bugs/stores/the-way-back-from-a-standby-lost-rows.md) | 2027-01-06 | fixed | A18 |
+| [Widening a remapped float changed values](bugs/stores/widening-a-remapped-float-changed-values.md) | 2027-01-06 | fixed | B29 |
+| [`table relocate` took a copy of a log that lacked its middle](bugs/stores/relocate-took-half-a-copy-of-a-log.md) | 2027-01-06 | fixed | N20 |
+| [`table relocate` took a copy of a row store with damaged values](bugs/stores/relocate-took-a-copy-with-damaged-values.md) | 2027-01-06 | fixed | N97 |
+| [`verify` could not tell lost rows from markers](bugs/stores/verify-could-not-tell-lost-rows-from-markers.md) | 2027-01-06 | fixed | B36 |
+| [`verify` failed a sound table](bugs/stores/verify-failed-a-sound-table.md) | 2027-01-06 | fixed | N4 |
+| [`verify` failed a sound table while its topic was trimmed](bugs/stores/verify-failed-while-a-topic-was-trimmed.md) | 2027-01-06 | fixed | N51 |
+| [`verify` passed a table that lacked rows](bugs/stores/verify-passed-a-table-that-lacked-rows.md) | 2027-01-06 | fixed | B11 |
+| [A detached store took the note of the table's places along](bugs/stores/a-detached-store-took-the-note-of-places-along.md) | 2027-01-07 | fixed | N226 |
+| [A killed process left copies of rows on the disk](bugs/stores/a-killed-process-left-copies-of-rows.md) | 2027-01-07 | fixed | N143 |
+| [A login or a compressed batch could fill the heap](bugs/stores/a-login-or-a-compressed-batch-could-fill-the-heap.md) | 2027-01-07 | open | E47 |
+| [Verify passed an empty lane that had lost writes](bugs/stores/verify-passed-an-empty-lane-that-had-lost-writes.md) | 2027-01-07 | fixed | N215 |
+| [`verify` never counted a topic again](bugs/stores/verify-never-counted-a-topic-again.md) | 2027-01-07 | fixed | B49 |
+| [A local log that had gone back, and was still short, passed its mark](bugs/stores/a-short-log-passed-its-mark.md) | 2027-01-08 | fixed |  |
+| [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
+| [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
+
+## Bugs: workers
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A Latin-1 locale wrote rows into another directory](bugs/workers/a-latin-1-locale-wrote-rows-into-another-directory.md) | 2027-01-06 | fixed | E37 |
+| [A collector trimmed the rows of a table whose hold was lost](bugs/workers/a-lost-hold-went-unnoticed.md) | 2027-01-06 | fixed | A33 |
+| [A correction left a row in another lane](bugs/workers/a-correction-left-a-row-in-another-lane.md) | 2027-01-06 | fixed | B25 |
+| [A detached source was freed without a search for its rows](bugs/workers/a-detached-source-was-freed-without-a-search.md) | 2027-01-06 | fixed | N103 |
+| [A file of corrections to large rows ended every pool](bugs/workers/corrections-of-large-rows-ended-every-pool.md) | 2027-01-06 | fixed | E41 |
+| [A mended input was ingested twice](bugs/workers/a-mended-input-was-ingested-twice.md) | 2027-01-06 | fixed | A8 |
+| [A mover handed rows off into an unmounted disk](bugs/workers/a-mover-handed-rows-off-into-an-unmounted-disk.md) | 2027-01-06 | fixed | A2 |
+| [A pool never took up mended credentials](bugs/workers/a-pool-never-took-up-mended-credentials.md) | 2027-01-06 | fixed | E32 |
+| [A pool took and kept tables that it could not reach](bugs/workers/a-pool-kept-tables-that-it-could-not-reach.md) | 2027-01-06 | fixed | E5 |
+| [A publish without an identity let other rows show](bugs/workers/a-publish-without-an-identity-showed-other-rows.md) | 2027-01-06 | fixed | B26 |
+| [A relocation left a saved write behind](bugs/workers/a-relocation-left-a-saved-write-behind.md) | 2027-01-06 | fixed | A21 |
+| [A repeated `--key` was dropped](bugs/workers/a-repeated-key-was-dropped.md) | 2027-01-06 | fixed | B23 |
+| [A repeated ingest looked for its rows by their values](bugs/workers/a-repeated-ingest-went-by-values.md) | 2027-01-06 | fixed | A6 |
+| [A repeated ingest skipped rows that a salvage had given up](bugs/workers/a-repeated-ingest-skipped-rows-that-a-salvage-gave-up.md) | 2027-01-06 | fixed | N13 |
+| [A retention merged the tables at one location](bugs/workers/a-retention-merged-the-tables-at-one-location.md) | 2027-01-06 | fixed | A20 |
+| [A running mover decoded Avro with a former scale](bugs/workers/a-running-mover-decoded-avro-with-a-former-scale.md) | 2027-01-06 | fixed | N100 |
+| [A running mover wrote inside an Iceberg table](bugs/workers/a-running-mover-wrote-inside-an-iceberg-table.md) | 2027-01-06 | fixed | E28 |
+| [A salvage doubted an ingest that had written nothing](bugs/workers/a-salvage-doubted-an-ingest-that-wrote-nothing.md) | 2027-01-06 | fixed | N22 |
+| [A secured pool could not add a lane](bugs/workers/a-secured-pool-could-not-add-a-lane.md) | 2027-01-06 | fixed | B6 |
+| [A store that had filled its disk was never collected](bugs/workers/a-store-that-filled-its-disk-was-never-collected.md) | 2027-01-06 | fixed | E11 |
+| [A worker that hung in a store kept its claims](bugs/workers/a-hung-worker-kept-its-claims.md) | 2027-01-06 | fixed | E4 |
+| [An inbox applied a file again, over later writes](bugs/workers/an-inbox-applied-a-file-again.md) | 2027-01-06 | fixed | A5 |
+| [An ingest across a dropped and added column made its table unreadable](bugs/workers/an-ingest-across-a-new-column-broke-its-table.md) | 2027-01-06 | fixed | E9 |
+| [An ingest that froze early wrote its rows again](bugs/workers/an-ingest-that-froze-early-wrote-its-rows-again.md) | 2027-01-06 | fixed | B40 |
+| [An old floor refused a lane that was filled again](bugs/workers/an-old-floor-refused-a-lane-that-was-filled-again.md) | 2027-01-06 | fixed | E40 |
+| [An old floor refused a local log's new records](bugs/workers/an-old-floor-refused-a-local-logs-new-records.md) | 2027-01-06 | fixed | N11 |
+| [Backlogs of large rows, and wide tables, ended every pool](bugs/workers/backlogs-and-wide-tables-ended-pools.md) | 2027-01-06 | fixed | E3 |
+| [Exit code 3 followed saved changes](bugs/workers/exit-code-3-followed-saved-changes.md) | 2027-01-06 | fixed | B10 |
+| [Files at a former location, and those that a server had open, were never freed](bugs/workers/files-at-a-former-location-were-never-freed.md) | 2027-01-06 | open | E25 |
+| [Large records that did not compress ended every pool](bugs/workers/records-that-did-not-compress-ended-every-pool.md) | 2027-01-06 | fixed | E43 |
+| [One failure at the start disabled a process for good](bugs/workers/one-failure-at-the-start-disabled-a-process.md) | 2027-01-06 | fixed | E6 |
+| [One fold under a fast clock stopped all later ones](bugs/workers/a-fold-under-a-fast-clock-stopped-all-later-ones.md) | 2027-01-06 | fixed | E34 |
+| [One table's drops made a neighbour's files stay for good](bugs/workers/one-tables-drops-made-a-neighbours-files-stay.md) | 2027-01-06 | fixed | E44 |
+| [Pools of one namespace took nothing over from each other](bugs/workers/pools-of-one-namespace-took-nothing-over.md) | 2027-01-06 | fixed | E45 |
+| [Pools with their own keys took nothing over](bugs/workers/pools-with-their-own-keys-took-nothing-over.md) | 2027-01-06 | fixed | N41 |
+| [The collector erased rows after the catalog went back](bugs/workers/the-collector-erased-rows-after-the-catalog-went-back.md) | 2027-01-06 | fixed | A22 |
+| [The collector freed rows that a mover had not copied](bugs/workers/the-collector-freed-rows-that-a-mover-had-not-copied.md) | 2027-01-06 | fixed | A35 |
+| [The demo passed and never exited](bugs/workers/the-demo-waited-for-a-stranger.md) | 2027-01-06 | fixed | E1 |
+| [The log was trimmed while its rows were nowhere else](bugs/workers/the-log-was-trimmed-while-its-rows-were-nowhere-else.md) | 2027-01-06 | fixed | A3 |
+| [The way out of a truncation doubled the rows of sound lanes](bugs/workers/allowing-an-overlap-doubled-sound-lanes.md) | 2027-01-06 | fixed | B32 |
+| [A collector missed holds that had never existed](bugs/workers/a-collector-missed-holds-that-never-existed.md) | 2027-01-07 | fixed | N242 |
+| [A confirmed large value could not be read](bugs/workers/a-confirmed-large-value-could-not-be-read.md) | 2027-01-07 | fixed | N212 |
+| [A long numeral held a pool's slots](bugs/workers/a-long-numeral-held-a-pools-slots.md) | 2027-01-07 | fixed | N203 |
+| [A renamed log was kept for records that its table never took](bugs/workers/a-renamed-log-was-kept-for-records-that-it-never-took.md) | 2027-01-07 | fixed | N193, N228 |
+| [A roster that was made again forgot the other tables](bugs/workers/a-new-roster-forgot-the-other-tables.md) | 2027-01-07 | fixed | N220 |
+| [A row of many long values ended every pool](bugs/workers/a-row-of-many-long-values-ended-every-pool.md) | 2027-01-07 | open | N235, N237, N238 |
+| [A source without recorded bounds was freed without a search](bugs/workers/a-source-without-recorded-bounds-was-freed-without-a-search.md) | 2027-01-07 | fixed | N133 |
+| [A stale proof spared the search for copies](bugs/workers/a-stale-proof-spared-the-search-for-copies.md) | 2027-01-07 | fixed | N130 |
+| [An endless round stopped its queue](bugs/workers/an-endless-round-stopped-its-queue.md) | 2027-01-07 | open | N205, N206 |
+| [Deleted rows were freed before the search for them](bugs/workers/deleted-rows-were-freed-before-the-search-for-them.md) | 2027-01-07 | fixed | N132 |
+| [Dropped tables filled a pool's heap](bugs/workers/dropped-tables-filled-a-pools-heap.md) | 2027-01-07 | fixed | N163 |
+| [Holds that were posted again forgot the missing tables](bugs/workers/new-holds-forgot-the-missing-tables.md) | 2027-01-07 | fixed | N221 |
+| [Long names of manifests filled a pool](bugs/workers/long-names-of-manifests-filled-a-pool.md) | 2027-01-07 | fixed | N214 |
+| [Many holds filled a pool's heap](bugs/workers/many-holds-filled-a-pools-heap.md) | 2027-01-07 | fixed | N207 |
+| [One table stopped a pool's planning for all](bugs/workers/one-table-stopped-a-pools-planning.md) | 2027-01-07 | fixed | N211 |
+| [Two collectors of a dropped table failed each other](bugs/workers/two-collectors-of-a-dropped-table-failed-each-other.md) | 2027-01-07 | fixed | N134 |

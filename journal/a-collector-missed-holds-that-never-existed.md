@@ -1,13 +1,0 @@
-# A collector missed holds that had never existed
-
-Bug N242. Found by an independent test of the operator's tools.
-
-**How it showed.** A table on Kafka got a column before its first publish. Its collector failed, said that the holds' topic was gone, and told the operator to stop all workers.
-
-**Cause.** It posted the note of the table's places among the holds, whose topic the first publisher or ingest creates.
-
-**Fix.** It posts none to a log from which nothing was published, since no row can have moved from there.
-
-**Test.** `RestoredLogsIT.aLogThatWasNeverPublishedGetsNoNote`, and the finder's script on Kafka.
-
-**Cost.** None.

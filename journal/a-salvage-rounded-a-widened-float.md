@@ -1,13 +1,0 @@
-# A salvage rounded a float that was widened after the backup
-
-Bug N171. Suspected by an independent test of restores, and then shown by a test.
-
-**How it showed.** A column was widened to double after a backup, and a later row moved into the row store. The salvage copied its value as a float, without a remark.
-
-**Cause.** The salvage checked the types of a snapshot, but a row store keeps floats and doubles alike.
-
-**Fix.** It reads a row store's floats as doubles first. If one has more digits, it changes nothing and says to widen the column.
-
-**Test.** `ChangedStoresSalvageIT.aSalvageRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup`.
-
-**Cost.** It reads the lanes of a table with a float column once more. A log's numbers are text, so a restored table reads them by its own type, with or without a salvage.

@@ -1,0 +1,23 @@
+# Flink orders strings in two ways
+
+Date: 2027-01-07. Area: queries. Status: fixed.
+
+N194. Found by an independent test of the clients. The fault is Flink's, and fedcat is unchanged.
+
+**How it showed.** Through the front, Flink lost an emoji under `s > 'Ａ'` (U+FF21). These are the answers for the rows `a`, `Ａ`, `Ｂ` and `😀`, with Flink 2.1.1 and Iceberg 1.12.0.
+
+| | `s > 'Ａ'` | `s < '😀'` |
+|---|---|---|
+| `fedcat sql` | Ｂ 😀 | a Ａ Ｂ |
+| Flink through the front, with the rows in the log or in the files | Ｂ | a |
+| Flink on a plain Iceberg table that it wrote itself | Ｂ | a |
+| Flink on its own `VALUES` | Ｂ | a |
+| Flink on any of these tables, with `CAST(s AS BYTES)` and the constant's UTF-8 bytes | Ｂ 😀 | a Ａ Ｂ |
+
+**Cause.** Flink's `BinaryStringData.compareTo` compares UTF-8 bytes, unless both sides have been made Java strings. Then it compares UTF-16 units, in which a character above U+FFFF comes before
+those from U+E000 to U+FFFF. Called directly, it put `😀` after `Ａ`, and before it once `toString()` had been called. Iceberg's own comparator put it after.
+No bound hides the row: the comparison of bytes finds it in the same file, and `SELECT s > 'Ａ'` is true for the row that `WHERE` drops.
+
+**Why nothing changes.** `VALUES` fails with no file or statistic at all, and the front never sees a filter. It could only refuse Flink, [as it does for -0.0](flink-lost-negative-zero.md).
+But not knowing the constant, it would have to refuse every table with an emoji or any other character from U+E000 on, and to read every string of the attached files to find them. That was not built.
+[The guide](../../../docs/iceberg-rest.md#values-that-flink-gets-wrong) gives the filter that works.

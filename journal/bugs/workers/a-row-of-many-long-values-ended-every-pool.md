@@ -1,0 +1,25 @@
+# A row of many long values ended every pool
+
+Date: 2027-01-07. Area: workers. Status: open. Ids: N235, N237, N238.
+
+Bugs N235 and N237. Found by an independent test of [the fix of N212](a-confirmed-large-value-could-not-be-read.md).
+
+**How it showed.** `fedcat ingest` confirmed one row of twelve strings of 19 million characters. Each pool that tried to move it ran out of a heap of 2 GiB (N235).
+An ingest into a row store and a correction had no limit at all, although the documents promised one (N237).
+
+**Cause.** The limit was on each value, and only the log's encoder checked it. A reader also made a string of the whole record, to check its UTF-8.
+
+**Fix.** `RowLength` bounds a row's strings and binary values together. An ingest checks it for both kinds of store before it writes a batch.
+A correction checks the row that results, since several corrections could build a long one. A reader counts the values that it takes, stops at a 64th of its heap
+or about 21.6 million characters if that is more, and checks UTF-8 in pieces. So the other columns of a long record can still be read.
+
+A row that is too long for a reader may have been confirmed by an earlier release. So it has an error of its own, `RowTooLongException`, and not that of any misfit, which a salvage
+and the collector take for a record that was never a row. Its lane stops, a salvage that meets it fails, and the collector keeps it if it has no copy. A correction that does not lengthen it is allowed.
+
+**Test.** `LongRowsIT` and `LongRecordTest`.
+
+**Cost.** Such rows are refused, with `too_large`. One that is there already needs a heap of 64 bytes for each character, also where a smaller one was enough.
+If an operator discards one, a collector with too small a heap keeps the log from there on, until that is discarded too.
+
+**What is left.** A reader still holds a log's record once as bytes, and a row store's row once as values, before it can count them. So a row of nearly the heap's size still ends it.
+That is the known issue N238. Removing it needs a reader that streams a single record, which was not tried.
