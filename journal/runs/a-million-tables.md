@@ -6,15 +6,29 @@ See [cheaper commits](../decisions/cheaper-commits.md) and [packed tables](../de
 
 ## Chores
 
-`FleetChores DIR 1000000` at `e2386067` with layers: a million tables and 1.2 million claims, on four cores of a busy host. One run, in seconds of the working thread's processor.
+`FleetChores DIR 1000000`: a million tables and 1.2 million claims, on four cores of a busy host. One run each, in seconds of the working thread's processor.
 
-| Chore | Seconds | At `3e28f9b0`, by the review |
-|---|--:|--:|
-| The first snapshot | 7.3 | 7.5 |
-| Each later one, before claims had parts | 1.9 to 2.4 | 7.5 |
-| A backup | 1.8 | about as a snapshot |
-| Listing all tables, in pages of 1,000 | 4.5 | |
-| Loading, with all those claims, by the clock | 12.6, of which 5.2 were pauses | 26 |
+| Chore | Before claims had parts | At `9280c0fe` | At `3e28f9b0`, by the review |
+|---|--:|--:|--:|
+| The first snapshot | 7.3 | 7.3 | 7.5 |
+| Each later one | 1.9 to 2.4 | 1.2 to 1.6 | 7.5 |
+| Its main file, in MB | 115 to 138 | 51 to 74 | 1,434 |
+| A backup | 1.8 | 2.2 | |
+| Listing all tables, in pages of 1,000 | 4.5 | 4.7 | |
+| 10,000 retention queries that walk no history | | 0.22 | |
+| 10,000 drops; 10,000 creations of one column | | 0.77; 0.49 | |
+| Loading, by the clock | 12.6, of which 5.2 were pauses | 14.4 | 26 |
+| Loading, in all threads' processor time | 39 | 34 | |
+
+## Commits
+
+`FleetCost`, old and new side by side on those cores. `3e28f9b0` allows too few claims for more than 800,000 tables.
+
+| Rounds of 500,000 commits | µs | kB | A renewal, µs |
+|---|--:|--:|--:|
+| `3e28f9b0`, 800,000 tables | 14.4 to 21.4 | 6.9 | 2.8 |
+| `9280c0fe`, a million, from the fourth round on | 6.1 to 8.7 | 4.1 to 4.4 | 1.3 |
+| Its first round, in which 100,000 packed tables become busy | 10.3 | 10.1 | |
 
 ## Restarts under the Estate, at `e2386067`
 
