@@ -100,7 +100,7 @@ A profile of the pool at 100,000 a second, before the collector stopped reading 
 Merging decoded there, since a segment had under 32,768 rows. The compiler still took half of the process's time in its second minute.
 
 `harness/rows/run --segments always` found no violation in 150 s and 42 faults on local stores. On Kafka and PostgreSQL it found none in 130 s, with 14 hand-offs from the cache. But that history was too short
-to plant two of its 13 errors, so the run ended as undecided. An earlier one there failed because the checker could not yet read deletion vectors.
+to plant two of its 13 errors, so the run ended as undecided. An earlier one there failed because the checker could not yet read deletion vectors. An independent run on real stores, with 32 faults, found no violation.
 
 ## The index, and a day's rows
 
@@ -112,7 +112,9 @@ A plan is lazy, so its limit of 2^32 positions is now 2^56.
 
 - **Scattered corrections still copy a file each.** Leaving holes in files makes every query read the corrected rows from the store, and patch files add a range for each correction. The front needs whole files in any case.
   The remedy is to mask corrected rows as dead ones are, with deletion vectors. This was only reasoned.
-- **The time for which a killed or frozen pool hides events** was not measured here. By design it is 1.5 s and a round if another pool runs. With one pool it is also the start of a JVM.
+- **The time for which a killed or frozen pool hides events** was not measured on quiet cores. By design it is 1.5 s and a round if another pool runs. With one pool it is also the start of a JVM.
+  One run with `--events 25000 --probes 1 --pools 2 --fault kill-pool`, on four cores of a busy machine, gave 40 s and no wrong answer. The probes had overloaded those cores before the kill, when the table already got only a version in 3 s.
+  It shows that the other pool takes over, and that a publisher has no defence against neighbours with many threads.
 - **Three pools against one** was not measured, since the benchmark cannot give each pool cores of its own. Only publishing is shared.
 - **A thousand quiet tables** were not timed again. They write no segment or head. Each costs one more listing in a collector's pass, and at most one in 30 s for a renderer that is behind.
 - A round's steps run one after another. With S3's delays, fetching the next round during the two PUTs would save about a third of it.
