@@ -69,3 +69,25 @@ At 400,000 events a second the same build collapsed in three runs, with a p99 of
 | 200,000 files, in 100 manifests | 259 ms | 1.3 to 1.5 ms | 6 to 11 ms |
 
 Those are of the local disk, with empty data files and so without the check of footers.
+
+### At 400,000 events a second
+
+These came after the publisher had learnt to catch up in bounded rounds. SQL ran too. Each is a single run, and no answer was stale or wrong. **The p99 of 50 ms is missed.**
+
+| Design and run | Median, ms | p95, ms | p99, ms | The front, processor seconds a million events |
+|---|--:|--:|--:|--:|
+| A search for each version, as for a quiet table, 15 s | 5.7 | 98 | 131 | 3.0 |
+| Extensions, 25 s | 3.2 | 38 | **60** | 2.9 |
+| Extensions, in the SQL server's three runs of a slightly earlier build | 4 to 7 | | 87, 138 and 3,566 | 2.7 to 3.3 |
+| The same with S3's delays | 29 | | 181 | 2.8 |
+
+The first row is the rival, forced by passing the exporter no held version. It has the segments and the overlapping uploads too, so extensions by themselves halve the tail and save no processor time.
+The run with 3,566 ms had one stall of 6 s that hit SQL alike, and whose cause is unknown. The pool took another 5.5 to 7.8 s, so the two together miss their 8.
+
+In the run with 60 ms, a publish took 8 ms to find, inserts 25 ms to render and corrections 32 ms, at the median. Encoding took 3 ms and the uploads 10. Each version is therefore within 20 to 45 ms,
+and the front's young collections, which paused it for 9 to 66 ms, take the rest. Nobody has looked at what survives them.
+
+A front that was killed refused connections for about 2.5 s, and its first search took 3.4 s. One that was frozen for 20 s needed a search of 0.4 s. The last request over 50 ms came 28 and 37 s after those faults began,
+but the steady state has such requests too, so that figure cannot be met before the p99 is.
+
+Not measured: 15 minutes at this rate, several fronts, and the front's share of S3's requests. By count, it sends three PUTs for each version and up to 64 checks a second, each a HEAD and one or more GETs.
