@@ -84,7 +84,7 @@ final class Leftovers {
             stuck.add(Retention.PAUSE);
         }
         unreachable.add(
-                "copies outside the stores, such as their backups, a bucket's older versions, exports, the inboxes' files and the SQL servers' local copies, are not searched");
+                "copies outside the stores, such as their backups, their former locations, a bucket's older versions, exports, the inboxes' files and the SQL servers' local copies, are not searched");
         return new Purge.Report(
                 dead.size(), List.copyOf(waiting), stuck.stream().distinct().toList(), List.copyOf(unreachable));
     }
