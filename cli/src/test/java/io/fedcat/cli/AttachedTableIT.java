@@ -161,6 +161,41 @@ class AttachedTableIT extends OnOneNode {
                 .containsExactly("id", "11");
     }
 
+    /** PyArrow wrote the file with {@code use_dictionary=False}. Its notes are a, null, a and null, and their page's header has bounds. */
+    @Test
+    void aTestForNullFindsOnlyTheNullsBesideOneText() throws IOException {
+        theirs.updateSchema().addColumn("note", Types.StringType.get()).commit();
+        assertThat(theirs.schema().findField("note").fieldId()).isEqualTo(3);
+        Path file = Files.copy(Path.of("src/test/resources/one-text-and-nulls.parquet"), home.resolve("notes.parquet"));
+        theirs.newAppend()
+                .appendFile(DataFiles.builder(theirs.spec())
+                        .withPath(file.toString())
+                        .withPartitionPath("port=Oslo")
+                        .withRecordCount(4)
+                        .withFileSizeInBytes(Files.size(file))
+                        .build())
+                .commit();
+        run("schema add-column port.calls note string").text();
+        attach("--replace --accept-other-rows --map note=note").text();
+
+        for (String test : List.of(
+                "note IS NULL",
+                "note IS DISTINCT FROM 'a'",
+                "coalesce(note, 'b') = 'b'",
+                "(note IS NULL OR note > 'b')",
+                "(note IS NULL OR note IN ('x', 'z'))",
+                "((note IS NULL AND id <> 10) OR (note = 'x' AND id = 10))")) {
+            assertThat(run("sql --csv", "SELECT id FROM port.calls WHERE %s ORDER BY id".formatted(test))
+                            .text()
+                            .lines())
+                    .as(test)
+                    .containsExactly("id", "1", "2", "11", "13");
+        }
+        assertThat(run("sql --csv", "SELECT count(*) AS n FROM port.calls WHERE note = 'a'")
+                        .text())
+                .isEqualTo("n\n2\n");
+    }
+
     private static void boundLastColumn(Path file, double least, double most) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         int length = littleEndian(bytes).getInt(bytes.length - 8);

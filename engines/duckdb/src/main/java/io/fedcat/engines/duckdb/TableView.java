@@ -27,6 +27,7 @@ record TableView(
         CachedFiles cached,
         List<Split> lanes,
         long counted,
+        List<Column> testedForNull,
         ReadAhead readers) {
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
@@ -62,6 +63,7 @@ record TableView(
                         .filter(split -> !cached.files().containsKey(split))
                         .toList(),
                 counted,
+                need.testedForNull(),
                 readers);
     }
 
@@ -98,7 +100,8 @@ record TableView(
                 whole.addAll(cached.whole());
                 parquet.ofParts(cached.parts()).ifPresent(parts::add);
             }
-            parts.addAll(parquet.ofWhole(whole));
+            List<Column> shielded = some.source().showsAttachedTable() ? testedForNull : List.of();
+            parquet.ofWhole(whole).forEach(part -> parts.add(NullTests.shield(part, shielded)));
         }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();

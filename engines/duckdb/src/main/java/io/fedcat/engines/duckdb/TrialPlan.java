@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -76,14 +77,33 @@ final class TrialPlan {
             // Either the query reads no row, as with DESCRIBE, or we have learnt nothing of it.
             return new Need(
                     TableScan.of(table).select(schemas.columnsOf(table)),
-                    !plan.path("error").asBoolean());
+                    !plan.path("error").asBoolean(),
+                    schemas.columnsOf(table).stream()
+                            .filter(NullTests::canMislead)
+                            .toList());
         }
         Filter filter = new Filter.Or(
                 uses.stream().map(use -> PushedFilters.of(use, table)).toList());
         long limited = Trees.nodesOfType(plan, "LOGICAL_LIMIT").stream()
                 .filter(limit -> reads(sourceOf(limit), table.name()))
                 .count();
-        return new Need(new TableScan(table, columnsOf(uses, table), filter), limited == uses.size());
+        return new Need(
+                new TableScan(table, columnsOf(uses, table), filter),
+                limited == uses.size(),
+                testedForNull(uses, table));
+    }
+
+    private List<Column> testedForNull(List<JsonNode> uses, Table table) {
+        if (table.sources().stream().noneMatch(Source::showsAttachedTable)) {
+            return List.of();
+        }
+        List<Column> columns = schemas.columnsOf(table);
+        boolean othersLeft = !Trees.nodesOfType(plan, "LOGICAL_FILTER").isEmpty();
+        return columnsOf(uses, table).stream()
+                .filter(column -> uses.stream()
+                        .anyMatch(use -> NullTests.mayReach(
+                                column, columns.indexOf(column), use, PushedFilters.of(use, table), othersLeft)))
+                .toList();
     }
 
     private List<Column> columnsOf(List<JsonNode> uses, Table table) {
