@@ -39,10 +39,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -654,10 +652,8 @@ class OldBackupIT {
     private static void assertEachShowsOnceOrIsExported(Shipments shipments) {
         Exported exported = salvage(shipments);
 
-        Set<Object> ids = new HashSet<>(shipments.scan(shipments.table()).keySet());
-        assertThat(ids).hasSize(40);
-        exported.rows("other").forEach(row -> ids.add(row.get("id")));
-        assertThat(ids).hasSize(60);
+        assertThat(shipments.scan(shipments.table())).hasSize(40);
+        shipments.assertExactWith(exported.rows("other"));
     }
 
     private static void assertGoesOn(Shipments shipments) {

@@ -56,6 +56,11 @@ class ElectionsTest {
                             .allMatch(voter -> voter.disk.term() > term
                                     && !voter.raft.timeouts().trustsLeader()));
 
+            assertThat(followers)
+                    .as("the wait before they stand again")
+                    .allMatch(voter -> voter.raft.timeouts().followerMs()
+                            < voter.raft.timeouts().leaderMs());
+
             // A candidate saves its term before it asks for votes, so requests of the split term may still be on their
             // way.
             group.voters.forEach(voter -> voter.tap =

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.stores.error.MissingDataException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -17,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -121,13 +126,24 @@ class DamagedFilesIT {
         try (QueryResult result = engine.query("SELECT id, repeat(id::VARCHAR, 50) FROM t.asrows", CATALOG.newest())) {
             result.next();
             for (Path path : table.files()) {
+                byte[] bytes = Files.readAllBytes(path);
+                int unread = endOfTheLastIds(bytes);
                 try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                    file.write(new byte[(int) file.length()]);
+                    file.seek(unread);
+                    file.write(bytes[unread] ^ 1);
                 }
             }
 
             assertThatThrownBy(result::toList).hasMessageContaining("damaged");
         }
+    }
+
+    private static int endOfTheLastIds(byte[] file) throws IOException {
+        int footer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+        List<RowGroup> groups = Util.readFileMetaData(new ByteArrayInputStream(file, file.length - 8 - footer, footer))
+                .getRow_groups();
+        ColumnMetaData ids = groups.get(groups.size() - 1).getColumns().get(0).getMeta_data();
+        return Math.toIntExact(ids.getData_page_offset() + ids.getTotal_compressed_size() - 1);
     }
 
     @Test

@@ -34,11 +34,6 @@ final class IngestFile implements Step {
         Unconfirmed ingest = stopped.isEmpty() || world.dice().oneIn(3)
                 ? prepare(world)
                 : world.dice().pick(stopped);
-        if (!ingest.runs.isEmpty()) {
-            // No real process starts in less. A run that succeeds this soon after another began counts as the earlier
-            // one.
-            world.machine().runFor(Duration.ofMillis(600));
-        }
         SimulatedProcess run = world.start("ingest-command", job -> {
             if (!hasFinished(world, ingest) && job.command(ingest.command).succeeded()) {
                 unconfirmed.remove(ingest);

@@ -3,9 +3,11 @@ package io.fedcat.harness.torture.checks;
 import io.fedcat.harness.torture.checks.model.Rules;
 import io.fedcat.harness.torture.checks.model.TableState;
 import io.fedcat.harness.torture.faults.Releases;
+import io.fedcat.harness.torture.history.Event.ClockRead;
 import io.fedcat.harness.torture.history.Event.FailedRead;
 import io.fedcat.harness.torture.history.Event.Setup;
 import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -32,7 +34,9 @@ record RefusalCheck(Evidence evidence, Findings findings) {
     }
 
     private void check(Submission refused, ErrorCode code) {
-        if (code == ErrorCode.MALFORMED && leavesDeletedRowsUncounted(refused.commit())) {
+        if (code == ErrorCode.MALFORMED
+                && leavesDeletedRowsUncounted(refused.commit())
+                && mayHaveBeenRaisedBy(refused.decided())) {
             return;
         }
         // Somebody else's cluster may have had a backup, and the editors leave no notices.
@@ -65,6 +69,13 @@ record RefusalCheck(Evidence evidence, Findings findings) {
                                         < handOff.ranges().stream()
                                                 .mapToLong(LaneRange::length)
                                                 .sum());
+    }
+
+    private boolean mayHaveBeenRaisedBy(long time) {
+        return evidence.recording()
+                .all(ClockRead.class)
+                .noneMatch(read ->
+                        read.call().sent() > time && !read.clock().level().has(FormatLevel.NEWEST));
     }
 
     private boolean hasReason(Commit commit, ErrorCode code, long version) {
