@@ -160,6 +160,7 @@
 | [Speed at 7ca8048](runs/speed-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Targets and weaknesses at 3e28f9b0](runs/targets-at-3e28f9b0.md) | 2027-01-08 | past |  |
 | [The Fleet on many machines](runs/the-fleet-on-many-machines.md) | 2027-01-08 | past |  |
+| [The catalog at 147daedd, against 3e28f9b0](runs/the-catalog-at-147daedd.md) | 2027-01-08 | past |  |
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
 
 ## Runs: queries

@@ -1,6 +1,8 @@
 # Readers and writers together
 
-Date: 2027-01-08. Area: catalog. Status: in use. The writers keep up, nearly. **The Estate's cut p99 of 10 ms is missed.**
+Date: 2027-01-08. Area: catalog. Status: in use.
+
+The writers keep up, but **the Estate's cut p99 of 10 ms is missed.** [The last runs](../runs/the-catalog-at-147daedd.md) compare the result with `3e28f9b0`.
 
 ## The problem
 
@@ -8,7 +10,7 @@ Date: 2027-01-08. Area: catalog. Status: in use. The writers keep up, nearly. **
 refused 769,090 writes, and let some starve until their ids were forgotten. Its cut p99 was 198 ms, on a Xeon.
 
 All figures below are single runs on VMs with an AMD EPYC, over loopback, with backups on, 12 s of warm-up and windows of 18 to 60 s. `harness/profile` made them.
-`3e28f9b0` was not run on the Estate there. † marks a run in which the host withheld 5 to 12% of the processor time. No answer of fedcat's was wrong.
+† marks a run in which the host withheld 5 to 12% of the processor time. No answer of fedcat's was wrong.
 
 ## Why commits were held back
 
