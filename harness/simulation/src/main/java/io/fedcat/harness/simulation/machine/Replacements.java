@@ -147,6 +147,13 @@ public final class Replacements {
         return timer.schedule(() -> {}, 0, TimeUnit.SECONDS);
     }
 
+    /** Nor does a long read get a pin of its own, which it must be able to do without. */
+    @Replaces(ScheduledThreadPoolExecutor.class)
+    public static ScheduledFuture<?> schedule(
+            ScheduledThreadPoolExecutor timer, Runnable unusedTask, long unusedDelay, TimeUnit unused) {
+        return timer.schedule(() -> {}, 0, TimeUnit.SECONDS);
+    }
+
     /** The simulated processes share one JVM, and a frozen one must not hold the others' permits. */
     @Replaces(Semaphore.class)
     public static boolean tryAcquire(Semaphore unused, long unusedTimeout, TimeUnit unusedUnit) {
