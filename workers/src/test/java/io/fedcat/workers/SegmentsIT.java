@@ -51,6 +51,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A busy log's records are decoded before they are published, and handed off without being read again. */
 @SuppressWarnings("NullAway.Init") // JUnit starts the publisher.
@@ -221,11 +223,16 @@ class SegmentsIT extends OnOneTable {
         assertThat(log.start()).isEqualTo(log.end().with(2, position));
     }
 
-    @Test
-    void aHandOffFromSegmentsNoticesALogThatWasReplaced() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHandOffFromSegmentsNoticesALogThatWasReplacedOrIsGone(boolean isGone) throws IOException {
         publish(100);
         Path log = Path.of(shipments.table().source(LOG).location());
-        Files.writeString(log.resolve("identity"), UUID.randomUUID().toString());
+        if (isGone) {
+            Files.move(log, log.resolveSibling("gone"));
+        } else {
+            Files.writeString(log.resolve("identity"), UUID.randomUUID().toString());
+        }
 
         try (Stores stores = new Stores()) {
             WorkerContext context = WorkerContext.of(shipments.client(), stores, shipments.name(), "mover");
