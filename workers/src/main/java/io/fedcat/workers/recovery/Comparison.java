@@ -47,6 +47,9 @@ final class Comparison {
     /** What the edits that a restore has lost had killed, with what the table's own have. */
     private final DeadSet dead;
 
+    /** A copy of a row that the table itself has killed, and still stores, is no loss. */
+    private final DeadSet ownDead;
+
     private final SortedMap<String, String> unreadable = new TreeMap<>();
 
     Comparison(KeptData data) {
@@ -58,6 +61,8 @@ final class Comparison {
                         .collect(Collectors.toCollection(TreeSet::new)));
         this.keys = columns.keys();
         this.dead = data.table().map(table -> deadOf(data.stores(), table)).orElse(DeadSet.NONE);
+        this.ownDead =
+                data.table().map(table -> data.stores().deadRows().of(table)).orElse(DeadSet.NONE);
         this.logs = data.table().stream()
                 .flatMap(table -> table.sources().stream())
                 .filter(source -> source.kind() == SourceKind.LOG)
@@ -151,11 +156,13 @@ final class Comparison {
     private void judge(List<RowCopy> group, BiConsumer<Verdict, RowCopy> found) {
         List<RowCopy> shown = only(Kind.SHOWN, group);
         List<RowCopy> deletions = only(Kind.DELETION, group);
-        shown.forEach(row -> deletions.stream()
-                .filter(deletion -> isSameRow(row, deletion))
-                .findFirst()
-                .or(() -> Optional.of(row).filter(same -> dead.contains(same.origin())))
-                .ifPresent(deletion -> found.accept(Verdict.DELETED, deletion)));
+        shown.stream()
+                .filter(row -> !ownDead.contains(row.origin()))
+                .forEach(row -> deletions.stream()
+                        .filter(deletion -> isSameRow(row, deletion))
+                        .findFirst()
+                        .or(() -> Optional.of(row).filter(same -> dead.contains(same.origin())))
+                        .ifPresent(deletion -> found.accept(Verdict.DELETED, deletion)));
         List<RowCopy> distinct = distinct(only(Kind.KEPT, group));
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {

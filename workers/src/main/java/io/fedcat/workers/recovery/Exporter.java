@@ -3,6 +3,7 @@ package io.fedcat.workers.recovery;
 import com.fasterxml.sort.DataReader;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.disk.Disk;
@@ -86,7 +87,8 @@ final class Exporter {
 
     /**
      * Nothing makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. Nor is an
-     * older equal of the newest: a salvage may have given it up, after which it was ingested again.
+     * older equal of the newest: a salvage may have given it up, after which it was ingested again. And an edit gives each version of a row a
+     * new origin, even if it is never saved, so only the newest row of a key that it wrote is missing.
      */
     private static void sortByKey(Spill lacking, Spill missing, Spill other) throws IOException {
         AtomicReference<@Nullable RowCopy> firstOfKey = new AtomicReference<>();
@@ -97,12 +99,17 @@ final class Exporter {
                 firstOfKey.set(copy);
             }
             if (copy.kind() == RowCopy.Kind.KEPT) {
-                boolean isRepeated = !first.origin().equals(copy.origin()) && first.covers(copy);
+                boolean isRepeated = !first.origin().equals(copy.origin())
+                        && (first.covers(copy) || isEdited(first) || isEdited(copy));
                 boolean isMissing =
                         first.kind() == RowCopy.Kind.KEPT && first.restoredAt() == copy.restoredAt() && !isRepeated;
                 (isMissing ? missing : other).add(copy);
             }
         });
+    }
+
+    private static boolean isEdited(RowCopy copy) {
+        return copy.origin().source().equals(Edits.SOURCE);
     }
 
     private static String keyOf(Map<Integer, Optional<String>> values, List<Integer> keys) {

@@ -32,26 +32,38 @@ import java.util.stream.Stream;
  * otherwise be ingested, and then be published as well. A record that cannot be read counts as not shown.
  */
 record ShownRows(Stores stores, Table table) {
-    /** Passes on every row whose origin is wanted, and perhaps others, with all of its values. */
+    /** Passes on every row whose origin is wanted, and perhaps others, with all of its values. So it does the dead ones that are still stored. */
     void withOrigins(Predicate<Origin> wanted, Consumer<Row> action) {
         TableScan origins = TableScan.of(table).select(List.of());
         for (Source source : table.sources()) {
             // An attached table's rows have no origin.
             if (!source.showsAttachedTable()) {
-                read(TableScan.of(table), source, file -> hasAny(origins.read(stores, file), wanted), action);
+                read(
+                        TableScan.of(table),
+                        source,
+                        file -> hasAny(origins.stored(stores, file).rows(), wanted),
+                        action);
             }
         }
     }
 
     /** Passes on every row, with these columns. */
     void withColumns(List<Column> columns, Consumer<Row> action) {
-        table.sources().forEach(source -> read(TableScan.of(table).select(columns), source, any -> true, action));
+        DeadSet dead = stores.deadRows().of(table);
+        for (Source source : table.sources()) {
+            read(TableScan.of(table).select(columns), source, any -> true, row -> {
+                if (source.showsAttachedTable() || !dead.contains(row.origin())) {
+                    action.accept(row);
+                }
+            });
+        }
     }
 
     private void read(TableScan scan, Source source, Predicate<Split> isFileWanted, Consumer<Row> action) {
         if (source.kind() == SourceKind.FILES) {
             try (Stream<Split> files = scan.splits(stores, source)) {
-                files.filter(isFileWanted).forEach(file -> readAll(scan.read(stores, file), action));
+                files.filter(isFileWanted)
+                        .forEach(file -> readAll(scan.stored(stores, file).rows(), action));
             }
             return;
         }
@@ -62,13 +74,7 @@ record ShownRows(Stores stores, Table table) {
         if (store instanceof LogStore log) {
             ranges.addAll(unpublished(log, source.lanes()));
         }
-        DeadSet dead = stores.deadRows().of(table);
-        Consumer<Row> ifLive = row -> {
-            if (!dead.contains(row.origin())) {
-                action.accept(row);
-            }
-        };
-        ranges.forEach(range -> FittingRows.readEach(range, rest -> store.read(rest, columns), ifLive, notShown -> {}));
+        ranges.forEach(range -> FittingRows.readEach(range, rest -> store.read(rest, columns), action, notShown -> {}));
     }
 
     /** No publisher takes a lane whose next records a collector has let go. */
