@@ -44,5 +44,6 @@ The rest is some forty objects of 16 to 64 bytes. Of the time, the look-ups of t
 
 ## Wrong guesses
 
+- The scratch buffer of step 3 was a `ThreadLocal`, which the state machine may not use, and `ArchitectureTest` refused it. It is gone again. The figures here were taken with it, and a commit now allocates an estimated 0.2 to 0.3 kB more.
 - Adding up the objects by hand gave 2.4 kB after step 1. It was 4.2: the compiler removes few of the wrappers under a node's limits on inlining.
 - We expected prefetching to halve the time. A busy host takes the core away in the middle of an entry, and the cache with it.

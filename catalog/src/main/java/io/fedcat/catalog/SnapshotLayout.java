@@ -11,6 +11,7 @@ import io.fedcat.catalog.snapshot.Heading;
 import io.fedcat.catalog.snapshot.Part;
 import io.fedcat.catalog.snapshot.PartReader;
 import io.fedcat.catalog.snapshot.PartWriter;
+import io.fedcat.catalog.snapshot.Reading;
 import io.fedcat.catalog.tables.TableParts;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
@@ -21,12 +22,9 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -114,23 +112,18 @@ public final class SnapshotLayout {
             return read(in, header.number(), new PartReader(origin, in.level(), runner));
         } catch (CatalogException | IllegalArgumentException e) {
             throw new BrokenInvariant("the snapshot cannot be decoded: " + e.getMessage(), e);
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
         }
     }
 
     private record Rest(ClaimParts.Loaded claims, OutcomeParts.Loaded outcomes, long lastNumber, State state) {}
 
     private static Loaded read(FrameReader in, long clockMs, PartReader files) throws IOException {
-        Supplier<TableParts.Loaded> loadTables = TableParts.read(in, files);
-        CompletableFuture<TableParts.Loaded> tables = new CompletableFuture<>();
-        CompletableFuture<Rest> others = new CompletableFuture<>();
-        files.runner()
-                .accept(List.of(
-                        () -> tables.complete(loadTables.get()), () -> others.complete(readRest(in, clockMs, files))));
-        Rest rest = others.join();
+        Reading<TableParts.Loaded> tables = TableParts.read(in, files);
+        Reading<Rest> others = new Reading<>(() -> readRest(in, clockMs, files));
+        files.runner().accept(List.of(tables, others));
+        Rest rest = others.result();
         State state = rest.state
-                .with(tables.join().tables())
+                .with(tables.result().tables())
                 .with(rest.claims.claims())
                 .with(rest.outcomes.outcomes());
         List<TableName> unpacked = state.tables().unpackedNames();
@@ -143,20 +136,16 @@ public final class SnapshotLayout {
                 new SnapshotLayout(
                         state.level(),
                         rest.lastNumber,
-                        tables.join().parts(),
+                        tables.result().parts(),
                         rest.claims.parts(),
                         rest.outcomes.parts()));
     }
 
-    private static Rest readRest(FrameReader in, long clockMs, PartReader files) {
-        try {
-            return new Rest(
-                    ClaimParts.read(in, clockMs, files),
-                    OutcomeParts.read(in, files),
-                    in.item().number(),
-                    CatalogSnapshot.readAfterTables(in, clockMs, Tables.EMPTY));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static Rest readRest(FrameReader in, long clockMs, PartReader files) throws IOException {
+        return new Rest(
+                ClaimParts.read(in, clockMs, files),
+                OutcomeParts.read(in, files),
+                in.item().number(),
+                CatalogSnapshot.readAfterTables(in, clockMs, Tables.EMPTY));
     }
 }

@@ -6,6 +6,7 @@ import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Task;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
@@ -24,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -297,19 +297,19 @@ public final class Claims {
     static Claims of(List<Claim> claims, long lastToken, Consumer<List<Runnable>> runner) {
         List<Look> looks = claims.stream().map(Look::at).toList();
         HashTrie.Editor<Long, Held> byToken = EMPTY.byToken.edit();
-        CompletableFuture<TreePSet<Look>> inOrder = new CompletableFuture<>();
-        CompletableFuture<LaneIndex> byLane = new CompletableFuture<>();
-        CompletableFuture<ClaimCharges> charges = new CompletableFuture<>();
+        Task<TreePSet<Look>> inOrder = new Task<>(() -> InOrder.treeOf(looks, Comparator.naturalOrder()));
+        Task<LaneIndex> byLane = new Task<>(() -> LaneIndex.of(claims));
+        Task<ClaimCharges> charges = new Task<>(() -> ClaimCharges.of(claims));
         runner.accept(List.of(
                 () -> IntStream.range(0, claims.size()).forEach(i -> {
                     Claim claim = claims.get(i);
                     BrokenInvariant.unless(byToken.get(claim.token()) == null, "each token once", claim);
                     byToken.set(claim.token(), new Held(claim, looks.get(i)));
                 }),
-                () -> inOrder.complete(InOrder.treeOf(looks, Comparator.naturalOrder())),
-                () -> byLane.complete(LaneIndex.of(claims)),
-                () -> charges.complete(ClaimCharges.of(claims))));
-        return new Claims(byToken.build(), inOrder.join(), byLane.join(), lastToken, charges.join());
+                inOrder,
+                byLane,
+                charges));
+        return new Claims(byToken.build(), inOrder.result(), byLane.result(), lastToken, charges.result());
     }
 
     /** Checks what {@link #read} does not. */

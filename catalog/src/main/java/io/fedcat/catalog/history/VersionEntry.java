@@ -32,11 +32,6 @@ public final class VersionEntry {
     /** Dropping many huge tables at once takes a small request, but an entry as large as all of them. */
     private static final int MAX_BYTES = 64 << 20;
 
-    /** Growing a new buffer for each entry made three times its bytes of garbage. */
-    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
-
-    private static final int MOST_SCRATCH_BYTES = 64 << 10;
-
     private final long version;
     private final byte[] bytes;
 
@@ -61,15 +56,8 @@ public final class VersionEntry {
 
     public static byte[] encode(
             long version, long clockMs, String author, @Nullable String principal, List<Effect> effects) {
-        ByteWriter out =
-                Values.writePrincipal(SCRATCH.get().clear().number(clockMs).text(author), principal);
-        try {
-            return writeEffects(out, version, effects).toArray();
-        } finally {
-            if (out.size() > MOST_SCRATCH_BYTES) {
-                SCRATCH.remove();
-            }
-        }
+        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
+        return writeEffects(out, version, effects).toArray();
     }
 
     private static ByteWriter writeEffects(ByteWriter out, long version, List<Effect> effects) {

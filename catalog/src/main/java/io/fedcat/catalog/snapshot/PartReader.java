@@ -5,13 +5,10 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Reads the parts of a snapshot.
@@ -25,23 +22,26 @@ public record PartReader(Origin origin, FormatLevel level, Consumer<List<Runnabl
     }
 
     /** The items of each part. */
-    public <T> List<List<T>> read(List<Part> parts, Function<ByteReader, T> decoder) {
-        List<List<T>> items = new ArrayList<>(Collections.nCopies(parts.size(), List.of()));
-        runner.accept(IntStream.range(0, parts.size())
-                .<Runnable>mapToObj(i -> () -> items.set(i, read(parts.get(i), decoder)))
-                .toList());
+    public <T> List<List<T>> read(List<Part> parts, Function<ByteReader, T> decoder) throws IOException {
+        List<Reading<List<T>>> readings = parts.stream()
+                .map(part -> new Reading<>(() -> read(part, decoder)))
+                .toList();
+        runner.accept(List.copyOf(readings));
+        List<List<T>> items = new ArrayList<>();
+        for (Reading<List<T>> reading : readings) {
+            items.add(reading.result());
+        }
         return items;
     }
 
-    private <T> List<T> read(Part part, Function<ByteReader, T> decoder) {
+    private <T> List<T> read(Part part, Function<ByteReader, T> decoder) throws IOException {
         try (InputStream stream = origin.open(part.name())) {
             FrameReader in = new FrameReader(stream);
             in.useLevel(level);
             List<T> items = in.items(decoder);
             BrokenInvariant.unless(in.finish() == part.checksum(), "the part that the snapshot names", part.name());
             return items;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+
         } catch (BrokenInvariant e) {
             throw new BrokenInvariant("its part " + part.name() + " is damaged: " + e.getMessage(), e);
         }

@@ -3,12 +3,12 @@ package io.fedcat.catalog.tables;
 import io.fedcat.catalog.collections.HashTrie;
 import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.snapshot.Task;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.TableName;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -33,17 +33,17 @@ record LiveTables(
     /** @param runner as {@link io.fedcat.catalog.CatalogSnapshot#read} takes it */
     static LiveTables of(List<KeptTable> tables, Consumer<List<Runnable>> runner) {
         HashTrie.Editor<TableName, KeptTable> byName = NONE.byName.edit();
-        CompletableFuture<TreePSet<TableName>> names = new CompletableFuture<>();
-        CompletableFuture<LogUsers> logUsers = new CompletableFuture<>();
+        Task<TreePSet<TableName>> names = new Task<>(
+                () -> InOrder.treeOf(tables.stream().map(KeptTable::name).toList(), Comparator.naturalOrder()));
+        Task<LogUsers> logUsers = new Task<>(() -> LogUsers.of(tables));
         runner.accept(List.of(
                 () -> tables.forEach(table -> {
                     BrokenInvariant.unless(byName.get(table.name()) == null, "each name once", table.name());
                     byName.set(table.name(), table);
                 }),
-                () -> names.complete(
-                        InOrder.treeOf(tables.stream().map(KeptTable::name).toList(), Comparator.naturalOrder())),
-                () -> logUsers.complete(LogUsers.of(tables))));
-        return new LiveTables(byName.build(), names.join(), logUsers.join(), null);
+                names,
+                logUsers));
+        return new LiveTables(byName.build(), names.result(), logUsers.result(), null);
     }
 
     KeptTable get(TableName name) {

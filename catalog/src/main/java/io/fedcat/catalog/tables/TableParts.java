@@ -5,6 +5,7 @@ import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Part;
 import io.fedcat.catalog.snapshot.PartReader;
 import io.fedcat.catalog.snapshot.PartWriter;
+import io.fedcat.catalog.snapshot.Reading;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -196,7 +196,7 @@ public final class TableParts {
     public record Loaded(Tables tables, TableParts parts) {}
 
     /** Reads what the main file has. The result reads the parts, so that the rest of the main file can be read meanwhile. */
-    public static Supplier<Loaded> read(FrameReader in, PartReader files) throws IOException {
+    public static Reading<Loaded> read(FrameReader in, PartReader files) throws IOException {
         Tables others = Tables.readAllButLive(in);
         List<Layer> named =
                 in.items(item -> new Layer(item.number(), item.number(), item.list(Part::read), new long[0]));
@@ -207,11 +207,12 @@ public final class TableParts {
         in.items(TableUpdate::read).forEach(update -> updates.put(update.id(), update));
         ByteReader tail = in.item();
         TableParts listed = new TableParts(named, new long[0], tail.number(), tail.number(), tail.number());
-        return () -> listed.load(others, gone, defined, updates, files);
+        return new Reading<>(() -> listed.load(others, gone, defined, updates, files));
     }
 
     private Loaded load(
-            Tables others, Set<Long> gone, List<KeptTable> defined, Map<Long, TableUpdate> updates, PartReader files) {
+            Tables others, Set<Long> gone, List<KeptTable> defined, Map<Long, TableUpdate> updates, PartReader files)
+            throws IOException {
         Iterator<List<KeptTable>> stored = files.read(parts(), item -> {
                     KeptTable table = PackedTable.load(item);
                     TableUpdate update = updates.get(table.id());
