@@ -98,7 +98,9 @@ final class TrialPlan {
             return List.of();
         }
         List<Column> columns = schemas.columnsOf(table);
-        boolean othersLeft = !Trees.nodesOfType(plan, "LOGICAL_FILTER").isEmpty();
+        // An order with a limit becomes a filter too, which nulls pass if they come first.
+        boolean othersLeft = !Trees.nodesOfType(plan, "LOGICAL_FILTER").isEmpty()
+                || plan.findValuesAsText("null_order").stream().anyMatch(order -> order.contains("FIRST"));
         return columnsOf(uses, table).stream()
                 .filter(column -> uses.stream()
                         .anyMatch(use -> NullTests.mayReach(
