@@ -1,4 +1,6 @@
 """Decides which jobs start, and on which cores."""
+import math
+
 from weights import Weight
 
 # A job needs more than its mean while it starts its JVMs, and at least a core however long it waits afterwards.
@@ -22,8 +24,8 @@ class Schedule:
         timed = [name for name in weights if weights[name].timed]
         share = self.work(timed) / max(1, self.work(list(weights)))
         widest = max((self.width(name) for name in timed), default=1)
-        # In whole widths, since a remainder would stand idle.
-        self.reserve = cores[:int(widest * max(1, round(share * len(cores) / widest)))]
+        # In whole widths, since a remainder would stand idle. Rounded up, since the others get what the timed jobs leave, but not the reverse.
+        self.reserve = cores[:int(widest * max(1, math.ceil(share * len(cores) / widest)))]
 
     def start(self) -> dict[str, list[int]]:
         """The jobs to start now, with their cores. None passes a longer one of its kind, which could then wait for ever."""
