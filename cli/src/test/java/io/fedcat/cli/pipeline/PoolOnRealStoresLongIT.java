@@ -10,6 +10,7 @@ import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
@@ -101,13 +102,16 @@ class PoolOnRealStoresLongIT {
         }
     }
 
+    /** Later levels index such a key by its digest. */
     @Test
     void aKeyThatPostgresCannotIndexStopsItsLaneAlone(@TempDir Path dir) {
         PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
         TableName name = TableName.parse("test.keys");
         try (StoreServers servers = StoreServers.of(postgres);
-                LocalCluster cluster =
-                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+                LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .level(FormatLevel.OLDEST)
+                        .start();
                 FedcatClient client =
                         FedcatClient.connect(cluster.clientOptions().withTimeout(PATIENCE))) {
             servers.start();
