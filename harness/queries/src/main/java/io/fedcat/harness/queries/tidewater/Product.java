@@ -25,6 +25,7 @@ import java.util.stream.StreamSupport;
 /** The build that is measured. It is run only through its command, so it may be another release. Its processes end with this JVM. */
 final class Product implements AutoCloseable {
     private static final int NODES = 3;
+    private static final int PORT_TRIES = 5;
 
     record Node(String name, String url, long pid, boolean isLeader) {}
 
@@ -47,15 +48,7 @@ final class Product implements AutoCloseable {
 
     /** Returns the catalog's URLs. */
     String startCatalog(Duration retention) throws IOException {
-        run(
-                "cluster",
-                "up",
-                "--dir",
-                clusterDir(),
-                "--base-port",
-                Integer.toString(freePorts(2 * NODES)),
-                "--retention",
-                retention.toSeconds() + "s");
+        found(retention);
         String urls = String.join(",", nodes().stream().map(Node::url).toList());
         environment.put("FEDCAT_URL", urls);
         return urls;
@@ -153,6 +146,28 @@ final class Product implements AutoCloseable {
     }
 
     /** The first of so many ports in a row that are free now. */
+    /** The ports cannot stay reserved while the command starts, so another process may take one first. */
+    private void found(Duration retention) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                run(
+                        "cluster",
+                        "up",
+                        "--dir",
+                        clusterDir(),
+                        "--base-port",
+                        Integer.toString(freePorts(2 * NODES)),
+                        "--retention",
+                        retention.toSeconds() + "s");
+                return;
+            } catch (IOException e) {
+                if (tries == PORT_TRIES || !String.valueOf(e.getMessage()).contains("choose another base port")) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private static int freePorts(int count) {
         while (true) {
             try (Port first = Port.reserveAny()) {
