@@ -51,7 +51,7 @@ an `UPDATE` or a `DELETE`, whose count must be right. Errors are planted in the 
 5. **Wrong answers from attached files.** DuckDB 2.0.0 misreads text and binary pages of PyArrow that have no dictionary, one value and some nulls:
    `pq.write_table(pa.table({'s': ['a', None] * 50}), path, use_dictionary=False)`. `WHERE s IS NULL` gave all 100 rows. Files of fedcat, DuckDB and Polars were read rightly, as were pages of version 2.
    The first guess, the footer's size statistics, was wrong: the cause is bounds in the pages' headers. fad54ca6 mends filters.
-   At 515b3763, `ORDER BY s NULLS FIRST, id DESC LIMIT 9` over row groups of four still gave other rows, with their text as null.
+   At 515b3763, `ORDER BY s NULLS FIRST, id DESC LIMIT 9` over row groups of four still gave other rows, with their text as null. 47ab481d mends that, and the same queries are right at cb1c2b7a.
 6. **A purge passed over the cache at a file store's former location,** and did not name it. 764884ad names former locations as out of reach.
 
 Two lesser ones give errors. Decimals in `BYTE_STREAM_SPLIT` can be attached, but fail queries. A record that has both the key `m.ts` and the path `m.ts` fails under
@@ -68,3 +68,13 @@ Two lesser ones give errors. Decimals in `BYTE_STREAM_SPLIT` can be attached, bu
 - **Other writers:** 13 kinds of file from PyArrow, DuckDB and Polars, with 14 columns and 35 queries each. All but find 5 was right. DuckDB's own writer turns -0.0 into 0.0.
 
 Polars through the front, Spark and Trino were not tried, nor S3 under faults.
+
+## Again at cb1c2b7a
+
+Both checkers shared four cores, beside the whole CI, at a load of 140. Neither found a violation, but **the catalog's checker could not tell.** No run was repeated.
+
+- `harness/rows/run --stores real --segments always`, seed 320901, passed: 346 answers, 142 ingests, 97 changes and 86 faults.
+- `harness/promises/run`, seed 254900, passed 8 of its 11 runs. In `three-voters` and `disks` no hand-off from a row store was ever saved, which the checker demands.
+  Only 10 and 4 were decided, and all were refused with `claim_ended`.
+- `five-voters` did not start in time. The new cluster took 100 s to get a lasting leader, and for 43 s of those its former leader logged nothing.
+  Starvation is the likely cause, and was not proved. These three runs should be made on a quiet machine.
