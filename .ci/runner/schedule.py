@@ -24,7 +24,8 @@ class Schedule:
         timed = [name for name in weights if weights[name].timed]
         share = self.work(timed) / max(1, self.work(list(weights)))
         widest = max((self.width(name) for name in timed), default=1)
-        # In whole widths, since a remainder would stand idle. Rounded up, since the others get what the timed jobs leave, but not the reverse.
+        # In whole widths, since a remainder would stand idle.
+        # Rounded up, since the others get what the timed jobs leave, but not the reverse.
         self.reserve = cores[:int(widest * max(1, math.ceil(share * len(cores) / widest)))]
 
     def start(self) -> dict[str, list[int]]:
