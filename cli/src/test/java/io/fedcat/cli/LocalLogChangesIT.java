@@ -189,6 +189,60 @@ class LocalLogChangesIT extends OnALog {
         assertThat(ids()).hasSize(50).containsAll(range(0, 20)).containsAll(range(100, 130));
     }
 
+    @Test
+    void aTruncatedLaneRevivesNoDeadRowAndHidesNoNewOne() throws IOException {
+        ingest("log", 10, 15).text();
+        Path segment = Disk.list(log.resolve("lane-0")).get(0);
+        Path copy = Files.copy(segment, dir.resolve(name + ".copy"));
+        ingest("log", 15, 20).text();
+        run("sql", "DELETE FROM " + table + " WHERE id IN (11, 17)").text();
+        run("sql", "UPDATE " + table + " SET id = 99 WHERE id = 14").text();
+        Files.copy(copy, segment, StandardCopyOption.REPLACE_EXISTING);
+        fill(log, 30);
+        run("table detach @ log --discard").text();
+
+        attach("again", log.toString(), 10, "--allow-overlap").assertFailed(ExitCode.REFUSED, "--new-from 0=");
+        attach("again", log.toString(), 0, "--allow-overlap --new-from 0=15").assertFailed(ExitCode.REFUSED, "twice");
+        attach("again", log.toString(), 10, "--new-from 0=15").assertFailed(ExitCode.REFUSED, "--allow-overlap");
+        attach("again", log.toString(), 10, "--allow-overlap --new-from 0=15").text();
+        run("publisher @ --once").text();
+
+        List<Long> expected = Stream.of(range(0, 11), range(12, 14), range(99, 130))
+                .flatMap(List::stream)
+                .toList();
+        assertThat(ids()).isEqualTo(expected);
+        run("mover @ --once --from again --to files --every 0s --leave 0s").text();
+        assertThat(ids()).isEqualTo(expected);
+        run("verify @ --from-first-row").text();
+    }
+
+    @Test
+    void deathsOutlastAnAttachmentThatBeganAboveThem() {
+        ingest("log", 10, 15).text();
+        run("sql", "DELETE FROM " + table + " WHERE id = 14").text();
+        run("table detach @ log --discard").text();
+        attach("above", log.toString(), 15, "--allow-overlap").text();
+        run("table detach @ above").text();
+
+        attach("unchecked", log + "/.", 10, "--no-check").text();
+        run("publisher @ --once").assertFailed(ExitCode.REFUSED, "attach it with its identity");
+        run("table detach @ unchecked").text();
+        attach("again", log.toString(), 10, "").text();
+        run("publisher @ --once").text();
+
+        assertThat(ids()).isEqualTo(range(0, 14));
+    }
+
+    @Test
+    void aRowThatDiedUnderAnEarlierNameOfItsLogIsNotTakenAgain() {
+        run("table detach @ log").text();
+        attach("second", log.toString(), 10, "").text();
+        run("sql", "DELETE FROM " + table + " WHERE id = 5").text();
+        run("table detach @ second").text();
+
+        attach("third", log.toString(), 0, "--allow-overlap").assertFailed(ExitCode.REFUSED, "--new-from 0=");
+    }
+
     /** The collector carries its floor out unless that lies within a segment. The lane may grow past it before a table joins. */
     @ParameterizedTest
     @CsvSource({"false, true", "true, false", "true, true"})

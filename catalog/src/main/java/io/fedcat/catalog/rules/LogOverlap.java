@@ -8,6 +8,7 @@ import io.fedcat.catalog.tables.LogIntake.DetachedLog;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -122,17 +123,26 @@ final class LogOverlap {
         } else if (!truncated.isEmpty()
                 || !same.containsAll(namesakes)
                 || !same.get(same.size() - 1).source().equals(log.name())) {
-            throw ErrorCode.SOURCE_EXISTS.exception(
-                    "expected a name that %s has never used, since it has been edited; found '%s', whose deleted rows would hide other"
-                            + " records at their positions. Choose another",
-                    state.table().name(), log.name());
+            throw usedName(state, log);
         }
     }
 
-    /** Checks a log whose identity has just become known. Its marks cannot be given back without a new schema. */
+    private static CatalogException usedName(TableState state, Source log) {
+        return ErrorCode.SOURCE_EXISTS.exception(
+                "expected a name that %s has never used, since it has been edited; found '%s', whose deleted rows would hide other"
+                        + " records at their positions. Choose another",
+                state.table().name(), log.name());
+    }
+
+    /** Checks a log whose identity has just become known. Its marks cannot be given back without a new schema, nor its deaths without an edit. */
     static void requireNothingToResume(TableState state, Source log) {
+        boolean edited = state.table().edits().any();
         for (DetachedLog former : state.intake().detached()) {
-            if (former.former() != null && mayBeSame(log, former)) {
+            boolean namesake = former.source().equals(log.name());
+            if (edited && namesake && !mayBeSame(log, former)) {
+                throw usedName(state, log);
+            }
+            if ((former.former() != null || (edited && !namesake)) && mayBeSame(log, former)) {
                 throw ErrorCode.SOURCE_EXISTS.exception(
                         "expected '%s' to be new to %s; found the log that it read as '%s', whose records could now read"
                                 + " differently. Detach it, and attach it with its identity, which 'fedcat table attach'"

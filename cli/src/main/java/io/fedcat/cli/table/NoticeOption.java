@@ -10,6 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.turn.NoticedChanges;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** How a command commits a change that may need a notice for the earlier backups. */
@@ -24,9 +25,14 @@ final class NoticeOption {
     boolean skipped;
 
     Outcome<Receipt.Committed> commit(
-            FedcatClient catalog, StoreSettings settings, String author, Table table, Change change) {
+            FedcatClient catalog,
+            StoreSettings settings,
+            String author,
+            Table table,
+            Change change,
+            Map<Integer, Long> newFrom) {
         try (Stores stores = new Stores(settings)) {
-            NoticedChanges changes = new NoticedChanges(catalog, stores, author);
+            NoticedChanges changes = new NoticedChanges(catalog, stores, author, newFrom);
             if (skipped && change instanceof Noticeable noticeable) {
                 // A catalog that needs no notice may be at a level that does not know the field.
                 Outcome<Receipt.Committed> plain = changes.submit(table, change);

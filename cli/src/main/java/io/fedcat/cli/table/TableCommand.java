@@ -31,7 +31,6 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
@@ -51,6 +50,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -174,6 +174,15 @@ public final class TableCommand extends CatalogCommand {
                                             + " the table took from them before. A log of one lane need name none.")
                     @Nullable
                     LaneSet truncated,
+            @Option(
+                            names = "--new-from",
+                            paramLabel = "LANE=POSITION",
+                            split = ",",
+                            description =
+                                    "Where the new records of a truncated lane begin. It is needed if rows at or after the lane's"
+                                            + " start were deleted or updated. Those below this position stay so.")
+                    @Nullable
+                    Map<Integer, Long> newFrom,
             @Mixin NoticeOption notice)
             throws IOException {
         SourceSpec given = file.read(SourceSpec.class);
@@ -182,24 +191,17 @@ public final class TableCommand extends CatalogCommand {
         }
         SourceSpec source =
                 checked(List.of(stores.resolve(given, this::clusterId)), probe).get(0);
-        edit(
-                name,
-                notice,
-                table -> {
-                    requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
-                    if (truncated != null && !table.edits().equals(Edits.NONE)) {
-                        note(
-                                "warning: the table has been edited. A record that those lanes still have from before enters again even if it was deleted or updated, so repeat those statements");
-                    }
-                    return new AttachSource(
-                            name,
-                            table.schema().id(),
-                            probe.marked(source),
-                            truncated != null,
-                            requireNonNullElse(truncated, LaneSet.NONE),
-                            false);
-                },
-                "Attached " + source.name());
+        Outcome<Receipt.Committed> outcome = editor(notice).edit(name, requireNonNullElse(newFrom, Map.of()), table -> {
+            requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
+            return new AttachSource(
+                    name,
+                    table.schema().id(),
+                    probe.marked(source),
+                    truncated != null,
+                    requireNonNullElse(truncated, LaneSet.NONE),
+                    false);
+        });
+        report(saved(outcome), "Attached " + source.name());
         if (truncated != null) {
             note(
                     "warning: in the lanes that begin anew, a record shows what it holds under each key, even if it is older than the column");

@@ -2,12 +2,17 @@ package io.fedcat.workers.edit;
 
 import io.fedcat.client.Blocking;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
@@ -15,45 +20,114 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 
-/** Attaches a log to an edited table. If the table has had it under another name, its deleted records must stay deleted under the new one. */
-public final class ReturningLog {
-    private ReturningLog() {}
+/**
+ * Attaches a log that an edited table has had under other names, so that its dead records stay dead under the new one. A truncated lane
+ * keeps the deaths below the position at which its new records begin. Only the operator can know that position.
+ *
+ * @param formers the log's earlier attachments, the oldest first
+ * @param newFrom by truncated lane, where its new records begin
+ */
+public record ReturningLog(AttachSource attach, List<FormerSource> formers, Map<Integer, Long> newFrom) {
 
-    /** It is empty if the attachment needs no edit. */
-    public static Optional<Outcome<Receipt.Committed>> attach(WorkerContext context, Table table, AttachSource attach) {
+    /**
+     * It is empty if the attachment needs no edit.
+     *
+     * @throws CatalogException if {@code newFrom} lacks a lane that needs it, or contradicts the attachment
+     */
+    public static Optional<Outcome<Receipt.Committed>> attach(
+            WorkerContext context, Table table, AttachSource attach, Map<Integer, Long> newFrom) {
         SourceSpec log = attach.source();
         String identity = log.identity();
-        if (log.kind() != SourceKind.LOG || identity == null || !table.edits().any()) {
+        if (log.kind() != SourceKind.LOG || identity == null || (!table.edits().any() && newFrom.isEmpty())) {
             return Optional.empty();
         }
-        return new TableClient(context)
+        List<FormerSource> formers = new TableClient(context)
                 .rowCounts().stream()
                         .flatMap(counts -> counts.formerSources().stream())
                         .filter(former -> identity.equals(former.identity()))
-                        .reduce((earlier, later) -> later)
-                        .filter(last -> !last.name().equals(log.name()))
-                        .map(last -> attachWithDeaths(context, table, attach, last.name()));
+                        .toList();
+        ReturningLog returning = new ReturningLog(attach, formers, newFrom);
+        newFrom.forEach(returning::requireConsistent);
+        return formers.isEmpty() || !table.edits().any() || returning.lastName().equals(log.name())
+                ? Optional.empty()
+                : Optional.of(returning.attachWithDeaths(context, table));
     }
 
-    private static Outcome<Receipt.Committed> attachWithDeaths(
-            WorkerContext context, Table table, AttachSource attach, String former) {
-        LaneSet truncated =
-                attach.allowOverlap() && attach.overlapLanes().isEmpty() ? LaneSet.first(1) : attach.overlapLanes();
+    private Outcome<Receipt.Committed> attachWithDeaths(WorkerContext context, Table table) {
         try (Turn turn = Turn.await(context, table.editStore().orElseThrow().name(), ClaimKind.EDIT, LaneSet.NONE)) {
             Table now = turn.table();
             DeadSet dead = context.stores().deadRows().of(now);
-            DeadSet copied = dead.renamed(
-                            former,
-                            lane -> !truncated.contains(lane),
-                            attach.source().name())
-                    .minus(dead);
+            DeadSet copied = deathsThatStay(dead).minus(dead);
             return Blocking.await(context.client()
                     .submit(Commit.of(
                             context.name(),
                             StagedEdit.of(context.stores(), now, turn.token(), copied, List.of(), 0),
                             attach)));
         }
+    }
+
+    private DeadSet deathsThatStay(DeadSet dead) {
+        String name = attach.source().name();
+        // A row that has moved keeps the name under which it entered, and may have died since.
+        DeadSet all = formers.stream()
+                .map(former -> dead.renamed(former.name(), lane -> at(former.takenBelow(), lane), name))
+                .reduce(dead.renamed(lastName(), lane -> Long.MAX_VALUE, name), DeadSet::plus);
+        LaneSet truncated = truncated();
+        int[] doubtful = truncated.stream()
+                .filter(lane -> !newFrom.containsKey(lane)
+                        && all.countIn(name, LaneRange.of(lane, startOf(lane), Long.MAX_VALUE)) > 0)
+                .toArray();
+        if (doubtful.length > 0) {
+            throw refusal(all, doubtful);
+        }
+        return all.renamed(name, lane -> newFrom.getOrDefault(lane, Long.MAX_VALUE), name);
+    }
+
+    private CatalogException refusal(DeadSet dead, int[] lanes) {
+        LongSummaryStatistics positions = new LongSummaryStatistics();
+        dead.forEach(attach.source().name(), lanes[0], startOf(lanes[0]), Long.MAX_VALUE, positions);
+        return ErrorCode.SOURCE_EXISTS.exception(
+                "expected to be told where the new records of lane %d begin, since rows at its positions from %d to %d were deleted or"
+                        + " updated; found no --new-from %d=POSITION. Dead records below that position stay dead, and all from it on"
+                        + " enter the table. The log of the election or of the restore says where it is. The lanes that need it are %.2000s",
+                lanes[0], positions.getMin(), positions.getMax(), lanes[0], LaneSet.of(lanes));
+    }
+
+    private void requireConsistent(int lane, long firstNew) {
+        if (!truncated().contains(lane) || firstNew < 0) {
+            throw ErrorCode.SOURCE_EXISTS.exception(
+                    "expected --new-from to give a position of a lane that --allow-overlap names; found %d=%d",
+                    lane, firstNew);
+        }
+        long taken = formers.stream()
+                .mapToLong(former -> at(former.takenBelow(), lane))
+                .max()
+                .orElse(0);
+        long firstLacking = Math.min(taken, firstNew);
+        if (startOf(lane) < firstLacking) {
+            throw ErrorCode.SOURCE_EXISTS.exception(
+                    "expected lane %d to start at %d, since its earlier records are old and have moved; found %d, which would show them twice",
+                    lane, firstLacking, startOf(lane));
+        }
+    }
+
+    private LaneSet truncated() {
+        return attach.allowOverlap() && attach.overlapLanes().isEmpty() ? LaneSet.first(1) : attach.overlapLanes();
+    }
+
+    private String lastName() {
+        return formers.get(formers.size() - 1).name();
+    }
+
+    private long startOf(int lane) {
+        return at(attach.source().start(), lane);
+    }
+
+    private static long at(LaneVector positions, int lane) {
+        return lane < positions.size() ? positions.get(lane) : 0;
     }
 }

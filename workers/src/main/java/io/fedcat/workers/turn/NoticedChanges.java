@@ -35,9 +35,17 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Commits changes of a table's definition, and first leaves {@link Notices} for those that the catalog says need them. */
-public record NoticedChanges(FedcatClient catalog, Stores stores, String author) {
+/**
+ * Commits changes of a table's definition, and first leaves {@link Notices} for those that the catalog says need them.
+ *
+ * @param newFrom for a {@link ReturningLog}, where the new records of each truncated lane begin
+ */
+public record NoticedChanges(FedcatClient catalog, Stores stores, String author, Map<Integer, Long> newFrom) {
     private static final Logger LOG = LoggerFactory.getLogger(NoticedChanges.class);
+
+    public NoticedChanges(FedcatClient catalog, Stores stores, String author) {
+        this(catalog, stores, author, Map.of());
+    }
 
     /** A store could not take its notice, so nothing was changed. */
     public static final class NoticeException extends StoreException {
@@ -94,7 +102,8 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author)
                 ? ReturningLog.attach(
                         WorkerContext.of(catalog, stores, table.name(), author).withListener(event -> {}),
                         table,
-                        attach)
+                        attach,
+                        newFrom)
                 : Optional.empty();
         return returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
     }

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -191,12 +191,15 @@ public final class DeadSet {
         return new DeadSet(rest);
     }
 
-    /** The dead positions of some lanes of a source, as those of another name. */
-    public DeadSet renamed(String source, IntPredicate lanes, String name) {
+    /** The dead positions of a source that lie below a limit for each lane, as those of another name. */
+    public DeadSet renamed(String source, IntToLongFunction below, String name) {
         NavigableMap<Block, RoaringBitmap> copied = new TreeMap<>();
         blocks.forEach((block, low) -> {
-            if (block.source.equals(source) && lanes.test(block.lane)) {
-                copied.put(new Block(name, block.lane, block.high), low);
+            long positions = block.source.equals(source) ? below.applyAsLong(block.lane) - block.first() : 0;
+            if (positions > Integer.toUnsignedLong(low.first())) {
+                copied.put(
+                        new Block(name, block.lane, block.high),
+                        positions < BLOCK_POSITIONS ? RoaringBitmap.remove(low, positions, BLOCK_POSITIONS) : low);
             }
         });
         return new DeadSet(copied);
