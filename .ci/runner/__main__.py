@@ -3,10 +3,12 @@ import argparse
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -21,6 +23,7 @@ from weights import Weight
 BUILD = Script("build", "./mvnw --threads 1C -Dquick -DskipTests -Plong,release,ci package")
 # Only for a job that hangs. Tests have limits of their own.
 LIMIT_S = 40 * 60
+USUAL_PORT = 7400
 
 
 def run(job: Job, cores: list[int]) -> Result:
@@ -63,6 +66,14 @@ def stop(*_: object) -> None:
     sys.exit("stopped")
 
 
+def reserve_usual_port() -> socket.socket:
+    """As local's Port does. Otherwise a job would take that port while the cluster of another is down."""
+    marker = socket.socket(type=socket.SOCK_DGRAM)
+    with suppress(OSError):
+        marker.bind(("127.0.0.1", USUAL_PORT))
+    return marker
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(".ci/run", description="Runs the tests, on the cores that it may use: taskset narrows them.")
     parser.add_argument("names", nargs="*", help="jobs such as drill, MoverIT or 'stores/*LongIT'; all by default")
@@ -82,7 +93,8 @@ def main() -> int:
     if not any(result.failures for result in done):
         known = weights.load()
         gib = 0.9 * psutil.virtual_memory().available / 2**30
-        done = run_all(jobs, Schedule({name: known.get(name, weights.UNKNOWN) for name in jobs}, cores, gib), began)
+        with reserve_usual_port():
+            done = run_all(jobs, Schedule({name: known.get(name, weights.UNKNOWN) for name in jobs}, cores, gib), began)
         if options.record:
             kept = weights.measured() if options.names else {}
             weights.record(kept | {result.job.name: result.took for result in done})

@@ -9,11 +9,12 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.temporal.ValueRange;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Scanner;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +28,7 @@ public final class Port implements AutoCloseable {
 
     private static final int LOWEST = 12_000;
     private static final int HIGHEST = 65_000;
-    private static final int TRIES = 1000;
+    private static final int TURN_MS = 20;
 
     private final DatagramSocket marker;
     private final int number;
@@ -38,12 +39,13 @@ public final class Port implements AutoCloseable {
     }
 
     public static Port reserveAny() {
-        return reserveOutside(ephemeral());
+        return reserveOutside(ephemeral(), Instant.now());
     }
 
     /** It takes one of those ports only if it finds no other. */
-    static Port reserveOutside(ValueRange avoided) {
-        return IntStream.concat(atRandom().filter(number -> !avoided.isValidValue(number)), atRandom())
+    static Port reserveOutside(ValueRange avoided, Instant now) {
+        IntPredicate isAvoided = avoided::isValidValue;
+        return IntStream.concat(inTurn(isAvoided.negate(), now), inTurn(isAvoided, now))
                 .mapToObj(Port::reserve)
                 .flatMap(Optional::stream)
                 .findFirst()
@@ -98,8 +100,14 @@ public final class Port implements AutoCloseable {
         marker.close();
     }
 
-    private static IntStream atRandom() {
-        return ThreadLocalRandom.current().ints(TRIES, LOWEST, HIGHEST + 1);
+    /**
+     * Nothing holds the ports of a detached cluster while it is down. So all processes go round the ports by the clock, and
+     * those that were taken a while ago are left alone for minutes.
+     */
+    private static IntStream inTurn(IntPredicate wanted, Instant now) {
+        int[] numbers = IntStream.rangeClosed(LOWEST, HIGHEST).filter(wanted).toArray();
+        long turn = now.toEpochMilli() / TURN_MS;
+        return IntStream.range(0, numbers.length).map(step -> numbers[Math.floorMod(turn + step, numbers.length)]);
     }
 
     /** The kernel hands these to outgoing connections, and one could take a dead node's place. */

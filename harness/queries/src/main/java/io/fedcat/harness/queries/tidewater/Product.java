@@ -18,14 +18,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** The build that is measured. It is run only through its command, so it may be another release. Its processes end with this JVM. */
 final class Product implements AutoCloseable {
-    private static final int NODES = 3;
-    private static final int PORT_TRIES = 5;
+    private static final int USUAL_PORT = 7400;
 
     record Node(String name, String url, long pid, boolean isLeader) {}
 
@@ -145,41 +143,13 @@ final class Product implements AutoCloseable {
         return dir.resolve("catalog").toString();
     }
 
-    /** The first of so many ports in a row that are free now. */
-    /** The ports cannot stay reserved while the command starts, so another process may take one first. */
+    /** The usual port is held meanwhile, so that the command chooses others. */
     private void found(Duration retention) throws IOException {
-        for (int tries = 1; ; tries++) {
-            try {
-                run(
-                        "cluster",
-                        "up",
-                        "--dir",
-                        clusterDir(),
-                        "--base-port",
-                        Integer.toString(freePorts(2 * NODES)),
-                        "--retention",
-                        retention.toSeconds() + "s");
-                return;
-            } catch (IOException e) {
-                if (tries == PORT_TRIES || !String.valueOf(e.getMessage()).contains("choose another base port")) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    private static int freePorts(int count) {
-        while (true) {
-            try (Port first = Port.reserveAny()) {
-                List<Port> others = IntStream.range(1, count)
-                        .mapToObj(offset -> Port.reserve(first.number() + offset))
-                        .flatMap(Optional::stream)
-                        .toList();
-                others.forEach(Port::close);
-                if (others.size() == count - 1) {
-                    return first.number();
-                }
-            }
+        Optional<Port> usual = Port.reserve(USUAL_PORT);
+        try {
+            run("cluster", "up", "--dir", clusterDir(), "--retention", retention.toSeconds() + "s");
+        } finally {
+            usual.ifPresent(Port::close);
         }
     }
 }
