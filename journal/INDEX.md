@@ -258,6 +258,7 @@
 | [A YAML alias was read as its name](bugs/catalog/yaml-aliases.md) | 2027-01-08 | fixed |  |
 | [A change of the voters got no answer](bugs/catalog/a-change-of-voters-got-no-answer.md) | 2027-01-08 | fixed |  |
 | [A hand-off's counts did not add up](bugs/catalog/a-hand-offs-counts-did-not-add-up.md) | 2027-01-08 | fixed |  |
+| [A stopped cluster lost its ports](bugs/catalog/a-stopped-cluster-lost-its-ports.md) | 2027-01-08 | fixed |  |
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: queries

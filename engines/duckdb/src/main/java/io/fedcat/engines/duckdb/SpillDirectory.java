@@ -22,6 +22,8 @@ final class SpillDirectory {
             // A cleaner of the temporary directory may have removed it.
             if (parent == null || !Files.isDirectory(parent, LinkOption.NOFOLLOW_LINKS)) {
                 parent = TemporaryDirectories.create("sql");
+                // A query may begin after the shutdown hook has called delete.
+                TemporaryDirectories.deleteAtExit(parent);
             }
             return parent.resolve(UUID.randomUUID().toString());
         } catch (IOException e) {

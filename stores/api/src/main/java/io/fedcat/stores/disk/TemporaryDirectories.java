@@ -67,7 +67,8 @@ public final class TemporaryDirectories {
         return file;
     }
 
-    private static void deleteAtExit(Path file) {
+    /** Deletes a file or an empty directory once all shutdown hooks have ended. */
+    public static void deleteAtExit(Path file) {
         try {
             file.toFile().deleteOnExit();
         } catch (IllegalStateException | LinkageError exiting) {
