@@ -418,6 +418,7 @@
 | [Three finds of the last check](bugs/recovery/three-finds-of-the-last-check.md) | 2027-01-07 | open | N251, N252, N253 |
 | [Writers did not wait for a salvage](bugs/recovery/writers-did-not-wait-for-a-salvage.md) | 2027-01-07 | fixed | N244, N245, N246 |
 | [A truncated lane that was attached again revived its dead rows](bugs/recovery/a-truncated-lane-revived-dead-rows.md) | 2027-01-08 | fixed | N255 |
+| [A salvage revived deleted rows](bugs/recovery/a-salvage-revived-deleted-rows.md) | 2027-01-08 | fixed |  |
 | [An export doubled a row that had been ingested again](bugs/recovery/an-export-doubled-a-row-that-was-ingested-again.md) | 2027-01-08 | fixed |  |
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
 

@@ -33,12 +33,14 @@ import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -180,14 +182,13 @@ class EditorIT extends OnOneTable {
     }
 
     @Test
-    void aLostDeadFileFailsEveryReaderUntilASalvageGivesItUp() throws IOException {
-        Map<String, Object> deleted =
-                requireNonNull(shipments.scan(shipments.table()).get(1L));
-        correct(List.of(deletion(1)));
+    void aLostDeadFileFailsEveryReaderAndNoSalvageBringsItsRowsBack() throws IOException {
+        correct(List.of(deletion(2), deletion(3), deletion(4), deletion(202)));
+        correct(List.of(deletion(1), setStatus(201, "new")));
         Table table = shipments.table();
-        Files.delete(dir.resolve(
-                FILES + "/fedcat/" + Tenancy.of(table, table.source(FILES)).directoryName() + "/metadata/"
-                        + table.edits().dead().get(0).path()));
+        Path lost =
+                ownDirectory().resolve("metadata/" + table.edits().dead().get(1).path());
+        Path copy = Files.move(lost, dir.resolve("copy"));
 
         try (Stores fresh = new Stores()) {
             assertThatThrownBy(() -> TableScan.of(table).rows(fresh).toList()).isInstanceOf(MissingDataException.class);
@@ -198,10 +199,42 @@ class EditorIT extends OnOneTable {
                     .contains(Finding.Kind.MISSING);
         }
         TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
-        assertThat(salvager.findLosses().describe()).singleElement().asString().contains("up to 1 deleted rows");
-        salvager.salvage();
-        shipments.expect(deleted);
+        assertThatThrownBy(salvager::findLosses).hasMessageContaining("up to 2 deleted rows");
+        assertThatThrownBy(salvager::salvage).hasMessageContaining("up to 2 deleted rows");
+        assertThat(shipments.table().edits()).isEqualTo(table.edits());
+
+        Exported exported = Exported.of(shipments, dir);
+        assertThat(exported.rows("missing")).isEmpty();
+        assertThat(exported.rows("other"))
+                .extracting(row -> row.get("id"))
+                .hasSize(297)
+                .contains(1L)
+                .doesNotContain(2L, 202L);
+        assertThat(exported.counts().unreadable())
+                .containsOnlyKeys(lost.getFileName().toString());
+
+        Files.move(copy, lost);
         assertSound();
+    }
+
+    @Test
+    void whatIsLeftIsExportedIfDataIsLostWithADeadFile() throws IOException {
+        correct(List.of(deletion(201)));
+        Edits edits = shipments.table().edits();
+        try (Stream<Path> files = Files.walk(ownDirectory())) {
+            for (Path file : files.filter(each -> each.toString().matches(".*[.](dead|parquet)"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+
+        assertThatThrownBy(new TableSalvager(shipments.context("operator"), null)::salvage)
+                .hasMessageContaining("up to 1 deleted rows");
+
+        assertThat(shipments.table().edits()).isEqualTo(edits);
+        assertThat(Exported.of(shipments, dir).rows("other"))
+                .extracting(row -> row.get("id"))
+                .containsAll(LongStream.range(100, 300).boxed().toList());
     }
 
     @Test
@@ -224,6 +257,12 @@ class EditorIT extends OnOneTable {
             assertThat(((Split.OfFile) splits.get(1)).file().rangeOf(DataFile.ORIGIN_POSITION))
                     .isNotNull();
         }
+    }
+
+    private Path ownDirectory() {
+        Table table = shipments.table();
+        return dir.resolve(
+                FILES + "/fedcat/" + Tenancy.of(table, table.source(FILES)).directoryName());
     }
 
     private RowChanges withStatus(long id, String status) {

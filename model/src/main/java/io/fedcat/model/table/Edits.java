@@ -30,6 +30,14 @@ public record Edits(
         return count > 0 || !dead.isEmpty();
     }
 
+    public Edits without(List<DeadFile> files) {
+        return new Edits(
+                count,
+                resetAt,
+                written,
+                dead.stream().filter(file -> !files.contains(file)).toList());
+    }
+
     public long deadOrigins() {
         return dead.stream().mapToLong(DeadFile::origins).sum();
     }

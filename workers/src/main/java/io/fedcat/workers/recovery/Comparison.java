@@ -1,6 +1,7 @@
 package io.fedcat.workers.recovery;
 
 import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -50,6 +51,12 @@ final class Comparison {
     /** A copy of a row that the table itself has killed, and still stores, is no loss. */
     private final DeadSet ownDead;
 
+    /** Whether a dead file is lost. The table then shows no row, and any that it stores may be dead. */
+    private final boolean isInDoubt;
+
+    /** The table, less such files. */
+    private final Optional<Table> readable;
+
     private final SortedMap<String, String> unreadable = new TreeMap<>();
 
     Comparison(KeptData data) {
@@ -60,14 +67,32 @@ final class Comparison {
                         .map(RestoreList.Restore::version)
                         .collect(Collectors.toCollection(TreeSet::new)));
         this.keys = columns.keys();
-        this.dead = data.table().map(table -> deadOf(data.stores(), table)).orElse(DeadSet.NONE);
-        this.ownDead =
-                data.table().map(table -> data.stores().deadRows().of(table)).orElse(DeadSet.NONE);
+        List<DeadFile> lost =
+                data.table().map(named -> lostDeadFiles(data.stores(), named)).orElse(List.of());
+        lost.forEach(file -> unreadable.put(
+                file.path(),
+                "it is lost, so up to %s of the rows in 'other' had been deleted or replaced"
+                        .formatted(file.origins())));
+        this.isInDoubt = !lost.isEmpty();
+        this.readable = data.table().map(table -> isInDoubt ? without(lost, table) : table);
+        this.dead = readable.map(table -> deadOf(data.stores(), table)).orElse(DeadSet.NONE);
+        this.ownDead = readable.map(table -> data.stores().deadRows().of(table)).orElse(DeadSet.NONE);
         this.logs = data.table().stream()
                 .flatMap(table -> table.sources().stream())
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .map(Source::name)
                 .collect(Collectors.toSet());
+    }
+
+    private static List<DeadFile> lostDeadFiles(Stores stores, Table table) {
+        return table.editStore()
+                .map(home -> stores.files(table, home).deadFiles().lost(table.edits()))
+                .orElse(List.of());
+    }
+
+    private static Table without(List<DeadFile> lost, Table table) {
+        Source home = table.editStore().orElseThrow();
+        return table.with(home.with(home.files().with(table.edits().without(lost))));
     }
 
     private static DeadSet deadOf(Stores stores, Table table) {
@@ -93,14 +118,15 @@ final class Comparison {
         try (Spill copies = new Spill()) {
             Sieve origins = new Sieve();
             new KeptReader(data).read(mapping -> collector(mapping, copies, origins));
-            if (copies.count() == 0
+            if (!isInDoubt
+                    && copies.count() == 0
                     && dead.size()
                             == data.table()
                                     .map(table -> table.edits().deadOrigins())
                                     .orElse(0L)) {
                 return;
             }
-            data.table().ifPresent(table -> addShown(table, origins, copies));
+            readable.ifPresent(table -> addShown(table, origins, copies));
             List<RowCopy> group = new ArrayList<>();
             copies.forEachSorted(copy -> {
                 if (!group.isEmpty() && !group.get(0).group().equals(copy.group())) {
@@ -143,13 +169,23 @@ final class Comparison {
         List<Integer> places =
                 IntStream.range(0, table.schema().columns().size()).boxed().toList();
         new ShownRows(data.stores(), table)
-                .withOrigins(origin -> dead.contains(origin) || origins.mayHave(RowCopy.groupOf(origin)), row -> {
-                    String group = RowCopy.groupOf(row.origin());
-                    if (dead.contains(row.origin()) || origins.mayHave(group)) {
-                        copies.add(new RowCopy(
-                                group, Kind.SHOWN, row.origin(), "", 0, 0, ExportColumns.valuesOf(row, places)));
-                    }
-                });
+                .withOrigins(
+                        origin -> isInDoubt || dead.contains(origin) || origins.mayHave(RowCopy.groupOf(origin)),
+                        row -> {
+                            String group = RowCopy.groupOf(row.origin());
+                            if (isInDoubt
+                                    ? !ownDead.contains(row.origin())
+                                    : dead.contains(row.origin()) || origins.mayHave(group)) {
+                                copies.add(new RowCopy(
+                                        group,
+                                        isInDoubt ? Kind.KEPT : Kind.SHOWN,
+                                        row.origin(),
+                                        "",
+                                        0,
+                                        0,
+                                        ExportColumns.valuesOf(row, places)));
+                            }
+                        });
     }
 
     /** @param group the copies of one origin, in {@link RowCopy#ORDER} */
@@ -167,7 +203,8 @@ final class Comparison {
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
-                boolean isOutdated = dead.contains(copy.origin())
+                boolean isOutdated = isInDoubt
+                        || dead.contains(copy.origin())
                         || newer.stream().anyMatch(row -> isSameRow(row, copy))
                         || deletions.stream().anyMatch(later -> later.token() > copy.token() && isSameRow(later, copy));
                 found.accept(isOutdated ? Verdict.OTHER : Verdict.MISSING, copy);

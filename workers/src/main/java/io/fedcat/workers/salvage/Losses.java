@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -94,9 +95,6 @@ public record Losses(
         List<String> lines = new ArrayList<>();
         files.forEach((source, remains) ->
                 remains.lost().forEach(what -> lines.add("in '%s', %s".formatted(source, what))));
-        deadFiles.forEach(file -> lines.add(
-                "the dead file %s is lost, so up to %d deleted rows, or old versions of updated ones, come back"
-                        .formatted(file.path(), file.origins())));
         for (String log : floors.keySet()) {
             trimmed(log)
                     .forEach(range -> lines.add("lane %d of '%s' no longer has the positions %d to %d"
@@ -106,7 +104,27 @@ public record Losses(
                             "lane %d of '%s' still has the positions %d to %d, but a collector has let them go. A salvage keeps them in the table"
                                     .formatted(range.lane(), log, range.from(), range.to())));
         }
+        if (!lines.isEmpty() && !deadFiles.isEmpty()) {
+            lines.add("giving that up only lets the table be exported, because " + lostDeaths());
+        }
         return lines;
+    }
+
+    /** A dead file may name any row, so without it none is known to be alive. It stays in the table, and fails every reader. */
+    void requireDeadFiles() {
+        if (!deadFiles.isEmpty()) {
+            throw new MissingDataException(lostDeaths());
+        }
+    }
+
+    private String lostDeaths() {
+        return ("a salvage cannot give up the lost dead file %s: up to %s deleted rows, or old versions of updated ones, would come"
+                        + " back. Put it back from a copy. If there is none, ingest what you want into a new table, from:"
+                        + " fedcat backup export %s DIR")
+                .formatted(
+                        deadFiles.stream().map(DeadFile::path).collect(Collectors.joining(" and ")),
+                        deadFiles.stream().mapToLong(DeadFile::origins).sum(),
+                        table.name());
     }
 
     /** The positions of a log that the table shows, or has yet to publish, and that a salvage takes out of it. */

@@ -3,7 +3,6 @@ package io.fedcat.workers.salvage;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
-import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -11,7 +10,6 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -51,6 +49,9 @@ public final class TableSalvager {
         // To a catalog that has gone back, a sound log looks trimmed.
         ConfirmedRows.requireShown(context, table);
         Losses losses = Losses.find(context, table, named);
+        if (losses.isEmpty()) {
+            losses.requireDeadFiles();
+        }
         losses.requireWholeLogs(context);
         return losses;
     }
@@ -79,15 +80,13 @@ public final class TableSalvager {
                     changes.add(rebuild(turns, table, table.source(name)));
                 }
             });
-            if (!losses.deadFiles().isEmpty()) {
-                changes.add(withoutLostDeaths(turns, losses));
-            }
             if (!changes.isEmpty()) {
                 changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));
                 turns.any().commit(changes, 0, "salvaged the table").ifPresent(refusal -> {
                     throw new CatalogException(refusal);
                 });
             }
+            losses.requireDeadFiles();
         }
     }
 
@@ -148,25 +147,6 @@ public final class TableSalvager {
                 new Destination.Nowhere(),
                 0));
         return changes;
-    }
-
-    private static Edit withoutLostDeaths(Turns turns, Losses losses) {
-        Table table = losses.table();
-        Source home = table.editStore().orElseThrow();
-        List<String> lost = losses.deadFiles().stream().map(DeadFile::path).toList();
-        return new Edit(
-                table.name(),
-                home.name(),
-                turns.token(home, ClaimKind.EDIT),
-                table.schema().id(),
-                table.edits().count(),
-                0,
-                lost,
-                null,
-                null,
-                0,
-                true,
-                null);
     }
 
     private Fold rebuild(Turns turns, Table table, Source source) {

@@ -60,7 +60,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
             throw new MissingDataException(
-                    "could not read %s, which says which rows were deleted. Restore it from a copy. If there is none: fedcat salvage TABLE"
+                    "could not read %s, which says which rows were deleted. Restore it from a copy. If there is none: fedcat backup export TABLE DIR"
                             .formatted(path),
                     e);
         }
