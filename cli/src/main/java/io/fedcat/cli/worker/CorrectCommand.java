@@ -2,12 +2,15 @@ package io.fedcat.cli.worker;
 
 import io.fedcat.cli.support.ColumnOptions;
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.correct.TableCorrector;
+import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -53,8 +56,7 @@ public final class CorrectCommand extends StoreCommand {
     @Option(
             names = "--source",
             paramLabel = "NAME",
-            description =
-                    "A row store to look in first. If it has all the keys, their rows in other stores stay as they are.")
+            description = "Correct only this row store, and search no other store.")
     @Nullable
     String source;
 
@@ -67,17 +69,27 @@ public final class CorrectCommand extends StoreCommand {
     void run(WorkerContext context) throws IOException {
         List<Correction> corrections = corrections();
         Table now = now();
-        boolean hasRowStore = source != null || now.sources().stream().anyMatch(some -> some.kind() == SourceKind.ROWS);
-        TableCorrector corrector =
-                new TableCorrector(context, hasRowStore ? source(now, SourceKind.ROWS, source) : null);
-        List<Correction> missed =
-                source == null ? corrector.apply(corrections) : corrector.applyToRowStoreFirst(corrections);
+        List<Correction> missed = source == null
+                ? new TableCorrector(context, rowStoreOf(context, now)).apply(corrections)
+                : new Corrector(context, source(now, SourceKind.ROWS, source)).apply(corrections);
         int saved = corrections.size() - missed.size();
         print(new Corrected(saved, missed), "Saved %d of %d corrections.".formatted(saved, corrections.size()));
         missed.forEach(correction -> note("missed " + correction.key()));
         if (!missed.isEmpty()) {
-            throw ExitCode.REFUSED.failure(TableCorrector.WHY_MISSED);
+            throw ExitCode.REFUSED.failure(source == null ? TableCorrector.WHY_MISSED : Corrector.WHY_MISSED);
         }
+    }
+
+    /** An edit reaches any number of row stores. Without edits, one must be named. */
+    private @Nullable String rowStoreOf(WorkerContext context, Table table) {
+        long count = table.sources().stream()
+                .filter(some -> some.kind() == SourceKind.ROWS)
+                .count();
+        boolean onlyEdits = count == 0
+                || (count > 1
+                        && table.editStore().isPresent()
+                        && new TableClient(context).level().has(FormatLevel.LEVEL_12));
+        return onlyEdits ? null : source(table, SourceKind.ROWS, null);
     }
 
     private List<Correction> corrections() throws IOException {

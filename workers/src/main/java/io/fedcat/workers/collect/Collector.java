@@ -215,6 +215,10 @@ public final class Collector extends Worker {
         }
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
+        List<String> obstacles = lastWithheld.getOrDefault(source.name(), List.of());
+        if (!obstacles.isEmpty() && !log.withheld(believed).containsAll(obstacles)) {
+            rowSurvey.requireAllAgain(now.get(), retention);
+        }
         long bytes = log.collect(believed, published);
         logsCollected.add(source.name());
         reportWithheld(source.name(), log.withheld(believed));

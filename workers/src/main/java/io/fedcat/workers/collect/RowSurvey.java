@@ -4,6 +4,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.RowStore;
@@ -43,9 +44,10 @@ final class RowSurvey {
     void require(Table table, Source source, Retention retention) {
         RowStore store = stores.rows(table, source);
         // While the collection is paused, nothing is let go.
-        LaneVector horizon = retention.paused()
-                ? LaneVector.EMPTY
-                : Tenancy.of(table, source).lowest(retention, Retention.Store::revision);
+        LaneVector horizon =
+                retention.paused() || table.sources().stream().noneMatch(log -> log.kind() == SourceKind.LOG)
+                        ? LaneVector.EMPTY
+                        : Tenancy.of(table, source).lowest(retention, Retention.Store::revision);
         List<Lane> lanes = IntStream.range(0, source.lanes().count())
                 .mapToObj(number -> new Lane(table.id(), table.restoredAt(), source.name(), number))
                 .toList();
@@ -55,9 +57,9 @@ final class RowSurvey {
                     if (shown.length() == 0 || lane.number() >= horizon.size()) {
                         return Map.<Lane, Due>of();
                     }
-                    // A row store is collected after the logs, so its oldest revision is that of the last horizon.
+                    // Nothing tells how far an earlier collector has trimmed the logs.
                     Due earlier = pending.get(lane);
-                    long from = earlier == null ? store.endAt(lane.number(), 0) : earlier.from();
+                    long from = earlier == null ? 0 : earlier.from();
                     long to = store.endAt(lane.number(), horizon.get(lane.number()));
                     LaneRange due = shown.onFrom(from).upTo(to);
                     if (due.length() > 0 && shown.length() > countedInTurn / lanes.size()) {
@@ -66,6 +68,14 @@ final class RowSurvey {
                     return Map.of(lane, new Due(from, to));
                 })
                 .forEach(pending::putAll);
+    }
+
+    /** Counts all rows whose records were let go, before a log is trimmed of what it has kept nevertheless. */
+    void requireAllAgain(Table table, Retention retention) {
+        pending.clear();
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .forEach(source -> require(table, source, retention));
     }
 
     /** Notes that every log has let go of what the last retention allowed. */

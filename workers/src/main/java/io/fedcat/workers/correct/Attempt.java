@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** One try at a batch of corrections, under a claim on every lane, so that no row with one of their keys can arrive meanwhile. */
 final class Attempt {
@@ -41,12 +41,12 @@ final class Attempt {
      * @param alongside gives, for those, the other changes of the commit
      * @return the refusal, if any
      */
-    Optional<Problem> commit(BitSet missed, Function<BitSet, List<Change>> alongside) {
+    Optional<Problem> commit(BitSet missed, BiFunction<KeySearch, BitSet, List<Change>> alongside) {
         missed.set(0, search.edits().size());
         List<LaneEdits> edits = search.lanes().stream()
                 .map(lane -> LaneEdits.of(writer, search, lane, missed))
                 .toList();
-        List<Change> others = alongside.apply(missed);
+        List<Change> others = alongside.apply(search, missed);
         writer.stageEach(
                 edits.stream().map(LaneEdits::revision).toList(), Projection.all(writer.table(), writer.source()));
         List<Correct> corrects = edits.stream().map(LaneEdits::change).toList();

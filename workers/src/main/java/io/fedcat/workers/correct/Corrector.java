@@ -1,10 +1,8 @@
 package io.fedcat.workers.correct;
 
-import io.fedcat.model.Limits;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
-import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.RowWriter;
@@ -12,7 +10,8 @@ import io.fedcat.workers.turn.TableClient;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 
 /** Updates and deletes rows of a row store. It takes turns with the store's other writers, and is safe for any threads. */
 public final class Corrector {
@@ -21,7 +20,7 @@ public final class Corrector {
 
     /** What to tell someone whose correction was missed. */
     public static final String WHY_MISSED = "the row store has no row with this key. It is in the files or the log,"
-            + " where a TableCorrector reaches it, or it does not exist";
+            + " where a correction of the whole table reaches it, or it does not exist";
 
     private final WorkerContext context;
     private final TableClient catalog;
@@ -42,26 +41,29 @@ public final class Corrector {
      * @throws io.fedcat.workers.turn.UnknownOutcomeException if the catalog fell silent. All or none are applied.
      */
     public List<Correction> apply(List<Correction> corrections) {
-        return apply(corrections, missed -> List.of()).stream()
-                .mapToObj(corrections::get)
-                .toList();
+        Table table = catalog.table();
+        KeySearch search = KeySearch.of(new Keys(corrections, table.schema()), context.stores(), table, source);
+        search.checkMisses(context.stores(), search.missed());
+        return search.keys().correctionsAt(apply(search, (last, missed) -> List.of()));
     }
 
     /**
-     * @param alongside gives the commit's other changes, for the places of the corrections that were missed. They are saved
+     * @param alongside gives the commit's other changes, for the last search and the places of the corrections that were missed. They are saved
      *     even if all were missed. It may throw to call the batch off.
      * @return those places
      */
-    BitSet apply(List<Correction> corrections, Function<BitSet, List<Change>> alongside) {
-        Limits.atMost("corrections in a batch", corrections.size(), MAX_CORRECTIONS);
+    BitSet apply(KeySearch first, BiFunction<KeySearch, BitSet, List<Change>> alongside) {
         BitSet missed = new BitSet();
+        AtomicBoolean retrying = new AtomicBoolean();
         try (MoverHold hold = new MoverHold(context, source);
                 EditorHold editors = new EditorHold(context)) {
             RowWriter.untilSaved(context, () -> {
-                KeySearch search = search(corrections);
+                KeySearch search = retrying.getAndSet(true)
+                        ? KeySearch.of(first.keys(), context.stores(), catalog.table(), source)
+                        : first;
                 if (search.lanes().isEmpty()) {
-                    missed.set(0, corrections.size());
-                    List<Change> others = alongside.apply(missed);
+                    missed.or(search.keys().allPlaces());
+                    List<Change> others = alongside.apply(search, missed);
                     if (!others.isEmpty()) {
                         catalog.save(others);
                     }
@@ -84,19 +86,6 @@ public final class Corrector {
             });
         }
         return missed;
-    }
-
-    private KeySearch search(List<Correction> corrections) {
-        Table table = catalog.table();
-        Source rows = table.source(source);
-        KeySearch search = KeySearch.of(
-                corrections,
-                table,
-                rows,
-                context.stores().rows(table, rows),
-                context.stores().deadRows().of(table));
-        search.checkMisses();
-        return search;
     }
 
     private static boolean isForAMover(Problem refusal) {

@@ -1,13 +1,12 @@
 package io.fedcat.workers.correct;
 
+import io.fedcat.engines.splits.Split;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.EachLane;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
@@ -15,11 +14,10 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.workers.turn.RowWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,54 +26,36 @@ import java.util.stream.Stream;
  * takes no claim, so that the other writers need wait only for a search of what has changed since.
  */
 final class KeySearch {
-    /** So many positions of the whole store are counted before a correction is reported as missed. */
-    private static final long COUNTED_FOR_A_MISS = 1_000_000;
-
-    private final List<Correction> corrections;
+    private final Keys keys;
     private final Table table;
     private final Source source;
     private final RowStore store;
     private final DeadSet dead;
     private final Projection keyColumns;
-    private final List<Edit> edits;
-
-    /** By {@linkplain #comparable key}, the places of its corrections, in order. */
-    private final Map<List<Object>, List<Integer>> places = new HashMap<>();
-
-    private final List<List<Object>> keys = new ArrayList<>();
 
     /** By lane, the rows that have any of the keys, with only their keys. */
     private final List<List<Row>> found = new ArrayList<>();
 
-    private KeySearch(List<Correction> corrections, Table table, Source source, RowStore store, DeadSet dead) {
-        this.corrections = corrections;
+    private KeySearch(Keys keys, Table table, Source source, RowStore store, DeadSet dead) {
+        this.keys = keys.under(table.schema());
         this.table = table;
         this.source = source;
         this.store = store;
         this.dead = dead;
-        this.keyColumns = keyColumnsOf(table, source);
-        this.edits = IntStream.range(0, corrections.size())
-                .mapToObj(i -> editOf(corrections.get(i), i + 1, table.schema()))
-                .toList();
-        for (int place = 0; place < edits.size(); place++) {
-            List<Object> key = edits.get(place).key();
-            List<Integer> same = places.computeIfAbsent(comparable(key), none -> new ArrayList<>());
-            if (same.isEmpty()) {
-                keys.add(key);
-            }
-            same.add(place);
-        }
+        this.keyColumns = Projection.of(table, source, this.keys.columns());
     }
 
-    static KeySearch of(List<Correction> corrections, Table table, Source source, RowStore store, DeadSet dead) {
-        KeySearch search = new KeySearch(corrections, table, source, store, dead);
+    static KeySearch of(Keys keys, Stores stores, Table table, String source) {
+        Source rows = table.source(source);
+        KeySearch search = new KeySearch(
+                keys, table, rows, stores.rows(table, rows), stores.deadRows().of(table));
         search.found.addAll(EachLane.map(search.allLanes(), search::lookUp));
         return search;
     }
 
     /** This search, for the table that a writer sees. */
     KeySearch broughtUpTo(RowWriter writer) {
-        KeySearch next = new KeySearch(corrections, writer.table(), writer.source(), writer.store(), writer.deadRows());
+        KeySearch next = new KeySearch(keys, writer.table(), writer.source(), writer.store(), writer.deadRows());
         boolean readsAlike = table.schema().id() == next.table.schema().id()
                 && table.edits().equals(next.table.edits())
                 && source.lanes().count() == next.source.lanes().count();
@@ -84,16 +64,46 @@ final class KeySearch {
         return next;
     }
 
-    /** Fails if a key that was found nowhere may be that of a row which the store has lost. An index cannot show such a loss. */
-    void checkMisses() {
-        BitSet anywhere = new BitSet();
-        found.forEach(rows -> rows.forEach(row -> placesOf(row).forEach(anywhere::set)));
-        if (anywhere.cardinality() < edits.size()) {
-            EachLane.map(allLanes(), lane -> {
-                store.spotCheck(LaneRange.shownBy(source, lane), COUNTED_FOR_A_MISS / found.size());
-                return true;
-            });
+    /**
+     * Fails if one of these corrections, which found nothing, may name a row that the store has lost. An index cannot show such a loss. The cache can, for the rows that it has, and the others are counted.
+     */
+    void checkMisses(Stores stores, BitSet missed) {
+        if (missed.isEmpty()) {
+            return;
         }
+        KeyScan scan = new KeyScan(stores, table, keys.at(missed));
+        Map<Boolean, List<Split>> cached = scan.splitsOf(source::equals).stream()
+                .collect(Collectors.partitioningBy(Split.OfCache.class::isInstance));
+        List<LaneRange> inDoubt = Stream.concat(
+                        cached.getOrDefault(false, List.of()).stream().map(split -> ((Split.OfLane) split).range()),
+                        scan.in(cached.getOrDefault(true, List.of())).stream()
+                                .flatMap(hits -> ((Split.OfCache) hits.split()).ranges().stream()))
+                .toList();
+        EachLane.map(inDoubt, range -> {
+            store.requireHeld(range);
+            return true;
+        });
+    }
+
+    /** The places of the corrections that found no row. */
+    BitSet missed() {
+        BitSet missed = keys.allPlaces();
+        found.forEach(rows -> rows.forEach(row -> placesOf(row).forEach(missed::clear)));
+        return missed;
+    }
+
+    /** Whether a later search has seen all of the rows that this one found, since none has left the store. */
+    boolean isCoveredBy(KeySearch later) {
+        return allLanes().stream()
+                .allMatch(lane -> rowsIn(lane).stream()
+                        .allMatch(row -> lane < later.source.lanes().count()
+                                && row.position()
+                                        >= later.source.lanes().start().get(lane)
+                                && !later.dead.contains(row.origin())));
+    }
+
+    Keys keys() {
+        return keys;
     }
 
     Table table() {
@@ -102,7 +112,7 @@ final class KeySearch {
 
     /** One for each correction. */
     List<Edit> edits() {
-        return edits;
+        return keys.edits();
     }
 
     /** The lanes that have any of the keys, in order. */
@@ -117,7 +127,7 @@ final class KeySearch {
 
     /** The places of the corrections that name one of those rows, in order. */
     List<Integer> placesOf(Row row) {
-        return Objects.requireNonNull(places.get(comparable(row.values())));
+        return keys.placesOf(row.values());
     }
 
     private List<Integer> allLanes() {
@@ -151,32 +161,8 @@ final class KeySearch {
     }
 
     private List<Row> lookUp(LaneRange range) {
-        return store.findAll(range, keyColumns, keys).stream()
+        return store.findAll(range, keyColumns, keys.distinct()).stream()
                 .filter(row -> !dead.contains(row.origin()))
                 .toList();
-    }
-
-    private static Projection keyColumnsOf(Table table, Source source) {
-        return Projection.of(
-                table,
-                source,
-                table.schema().columns().stream().filter(Column::key).toList());
-    }
-
-    /** A database takes -0.0 for 0.0, and {@code equals} does not. Adding 0 drops that sign. */
-    static List<Object> comparable(List<?> key) {
-        return key.stream()
-                .<Object>map(value -> value instanceof Float || value instanceof Double
-                        ? Double.valueOf(((Number) value).doubleValue() + 0.0)
-                        : value)
-                .toList();
-    }
-
-    private static Edit editOf(Correction correction, int number, Schema schema) {
-        try {
-            return Edit.of(correction, schema);
-        } catch (CatalogException e) {
-            throw e.code().exception("in correction %d: %s", number, e.problem().message());
-        }
     }
 }

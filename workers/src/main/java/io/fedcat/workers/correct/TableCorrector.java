@@ -3,20 +3,20 @@ package io.fedcat.workers.correct;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.FormatLevel;
-import io.fedcat.model.Limits;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,109 +38,80 @@ public final class TableCorrector {
         this.rowStore = rowStore;
     }
 
-    /** As {@link Corrector#apply(List)}, for every row that has one of the keys. So it reads the keys of the whole table. */
+    /** As {@link Corrector#apply(List)}, for every row that has one of the keys. So it reads the keys of the log and the files, as far as their bounds allow such a row. */
     public List<Correction> apply(List<Correction> corrections) {
-        return at(applyEverywhere(corrections), corrections);
-    }
-
-    /** If the row store has all the keys, this looks no further. That is quicker, and leaves their rows in other stores as they are. */
-    public List<Correction> applyToRowStoreFirst(List<Correction> corrections) {
-        return at(apply(corrections, missed -> List.of()), corrections);
-    }
-
-    private static List<Correction> at(BitSet places, List<Correction> corrections) {
-        return places.stream().mapToObj(corrections::get).toList();
-    }
-
-    private BitSet applyEverywhere(List<Correction> corrections) {
-        Limits.atMost("corrections in a batch", corrections.size(), Corrector.MAX_CORRECTIONS);
-        TableClient catalog = new TableClient(context);
-        if (rowStore == null || !catalog.level().has(FormatLevel.LEVEL_12)) {
-            return apply(corrections, missed -> List.of());
-        }
-        Corrector inPlace = new Corrector(context, rowStore);
-        KeyedRows found = find(corrections);
-        if (catalog.table().editStore().isEmpty()) {
-            return without(found.elsewhere(), inPlace, corrections);
-        }
-        // Of a key with several rows, one could move on unnoticed.
-        Optional<BitSet> done = found.isInRowStore() && !found.hasRepeatedKey()
-                ? unlessMissing(inPlace, corrections, found.missed(), missed -> List.of())
-                : Optional.empty();
-        try {
-            return done.orElseGet(() -> edit(found, corrections, missed -> List.of()));
-        } catch (CatalogException e) {
-            if (e.code() != ErrorCode.FORBIDDEN) {
-                throw e;
-            }
-            return without(found.elsewhere(), inPlace, corrections);
-        }
-    }
-
-    /** Those that are left out count as missed. */
-    private static BitSet without(BitSet leftOut, Corrector inPlace, List<Correction> corrections) {
-        List<Integer> places = IntStream.range(0, corrections.size())
-                .filter(place -> !leftOut.get(place))
-                .boxed()
+        return apply(corrections, missed -> List.of()).stream()
+                .mapToObj(corrections::get)
                 .toList();
-        BitSet missed = new BitSet();
-        missed.or(leftOut);
-        inPlace.apply(places.stream().map(corrections::get).toList(), others -> List.of()).stream()
-                .forEach(place -> missed.set(places.get(place)));
-        return missed;
     }
 
-    /** As {@link Corrector#apply(List, Function)}, and looks only as far as {@link #applyToRowStoreFirst}. */
+    /**
+     * @param alongside gives the commit's other changes, for the places of the corrections that were missed. They are saved
+     *     even if all were missed. It may throw to call the batch off.
+     * @return those places
+     */
     BitSet apply(List<Correction> corrections, Function<BitSet, List<Change>> alongside) {
-        Limits.atMost("corrections in a batch", corrections.size(), Corrector.MAX_CORRECTIONS);
-        if (rowStore == null) {
-            return edit(find(corrections), corrections, alongside);
-        }
-        Corrector inPlace = new Corrector(context, rowStore);
-        Optional<BitSet> missed = unlessMissing(inPlace, corrections, new BitSet(), alongside);
-        if (missed.isPresent()) {
-            return missed.get();
-        }
-        TableClient catalog = new TableClient(context);
-        if (catalog.table().editStore().isEmpty() || !catalog.level().has(FormatLevel.LEVEL_12)) {
-            return inPlace.apply(corrections, alongside);
-        }
-        KeyedRows found = find(corrections);
-        // A key that is nowhere is no reason to edit the table.
-        missed = found.isInRowStore()
-                ? unlessMissing(inPlace, corrections, found.missed(), alongside)
-                : Optional.empty();
-        try {
-            return missed.orElseGet(() -> edit(found, corrections, alongside));
-        } catch (CatalogException e) {
-            if (e.code() != ErrorCode.FORBIDDEN) {
-                throw e;
-            }
-            return inPlace.apply(corrections, alongside);
-        }
-    }
-
-    /** It is empty, and nothing has changed, if the row store lacks a key other than those that are known to be nowhere. */
-    private static Optional<BitSet> unlessMissing(
-            Corrector inPlace, List<Correction> corrections, BitSet nowhere, Function<BitSet, List<Change>> alongside) {
-        try {
-            return Optional.of(inPlace.apply(corrections, missed -> {
-                if (!missed.stream().allMatch(nowhere::get)) {
-                    throw new ElsewhereException();
+        boolean hasEdits = new TableClient(context).level().has(FormatLevel.LEVEL_12);
+        boolean mayEdit = true;
+        boolean overtaken = false;
+        while (true) {
+            try (HeldCut held = newestCut()) {
+                Table table = held.cut().table(context.table());
+                KeyScan scan = new KeyScan(context.stores(), table, new Keys(corrections, table.schema()));
+                if (rowStore != null && !hasEdits) {
+                    return inPlace(rowStore, scan, List.of(), alongside);
                 }
-                return alongside.apply(missed);
-            }));
-        } catch (ElsewhereException e) {
-            return Optional.empty();
+                List<KeyScan.Hits> elsewhere =
+                        scan.in(scan.splitsOf(source -> !source.name().equals(rowStore)));
+                if (rowStore != null
+                        && (!mayEdit || table.editStore().isEmpty() || (elsewhere.isEmpty() && !overtaken))) {
+                    return inPlace(rowStore, scan, elsewhere, alongside);
+                }
+                try {
+                    List<KeyScan.Hits> all = new ArrayList<>(elsewhere);
+                    all.addAll(scan.in(scan.splitsOf(source -> source.name().equals(rowStore))));
+                    return edit(KeyedRows.of(scan, held.cut().version(), all), scan.keys(), alongside);
+                } catch (CatalogException e) {
+                    if (e.code() != ErrorCode.FORBIDDEN || rowStore == null) {
+                        throw e;
+                    }
+                    mayEdit = false;
+                }
+            } catch (OvertakenException e) {
+                // No mover can get ahead of an edit.
+                overtaken = true;
+            }
         }
     }
 
-    private BitSet edit(KeyedRows first, List<Correction> corrections, Function<BitSet, List<Change>> alongside) {
+    /** A key that also has rows elsewhere is left alone, and counts as missed. */
+    private BitSet inPlace(
+            String source, KeyScan scan, List<KeyScan.Hits> elsewhere, Function<BitSet, List<Change>> alongside) {
+        BitSet tried = scan.keys().allPlaces();
+        elsewhere.forEach(hits -> tried.andNot(hits.places()));
+        int[] places = tried.stream().toArray();
+        UnaryOperator<BitSet> ofAll = missed -> {
+            BitSet all = scan.keys().allPlaces();
+            all.andNot(tried);
+            missed.stream().forEach(place -> all.set(places[place]));
+            return all;
+        };
+        KeySearch first = KeySearch.of(scan.keys().at(tried), context.stores(), scan.table(), source);
+        first.checkMisses(context.stores(), first.missed());
+        return ofAll.apply(new Corrector(context, source).apply(first, (last, missed) -> {
+            if (!first.isCoveredBy(last)) {
+                throw new OvertakenException();
+            }
+            return alongside.apply(ofAll.apply(missed));
+        }));
+    }
+
+    private BitSet edit(KeyedRows first, Keys keys, Function<BitSet, List<Change>> alongside) {
         Deque<KeyedRows> plans = new ArrayDeque<>();
         new Editor(context)
                 .apply(
                         () -> {
-                            KeyedRows next = plans.poll() == null ? first : find(corrections);
+                            KeyedRows next = plans.poll() == null ? first : find(keys);
                             plans.add(next);
                             return next.changes();
                         },
@@ -148,16 +119,18 @@ public final class TableCorrector {
         return plans.element().missed();
     }
 
-    private KeyedRows find(List<Correction> corrections) {
-        try (HeldCut held = CutSource.newest(context.client()).take(List.of(context.table()))) {
-            return KeyedRows.of(
-                    context.stores(),
-                    held.cut().table(context.table()),
-                    held.cut().version(),
-                    corrections,
-                    rowStore);
+    private KeyedRows find(Keys keys) {
+        try (HeldCut held = newestCut()) {
+            Table table = held.cut().table(context.table());
+            KeyScan scan = new KeyScan(context.stores(), table, keys.under(table.schema()));
+            return KeyedRows.of(scan, held.cut().version(), scan.in(scan.splitsOf(source -> true)));
         }
     }
 
-    private static final class ElsewhereException extends RuntimeException {}
+    private HeldCut newestCut() {
+        return CutSource.newest(context.client()).take(List.of(context.table()));
+    }
+
+    /** A row that was to be corrected in place has left the row store. */
+    private static final class OvertakenException extends RuntimeException {}
 }

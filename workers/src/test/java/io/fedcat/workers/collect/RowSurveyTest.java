@@ -8,6 +8,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
@@ -76,14 +77,14 @@ class RowSurveyTest {
     }
 
     @Test
-    void butLaterOnlyInItsTurnAlsoByANewCollector() throws IOException, SQLException {
+    void butLaterOnlyInItsTurn() throws IOException, SQLException {
         round(survey, 2);
         survey.noteLogsCollected();
         store.collect(horizon(2));
         remove(15);
 
         assertThatCode(() -> round(survey, 3)).doesNotThrowAnyException();
-        assertThatCode(() -> round(new RowSurvey(stores, 1), 3)).doesNotThrowAnyException();
+
         assertThatThrownBy(() -> {
                     for (int rounds = 0; rounds < 40; rounds++) {
                         round(survey, 3);
@@ -92,9 +93,32 @@ class RowSurveyTest {
                 .hasMessageContaining("is damaged");
     }
 
+    @Test
+    void aNewCollectorDoesNotKnowHowFarTheLogWasTrimmed() throws IOException, SQLException {
+        round(survey, 2);
+        store.collect(horizon(2));
+        remove(15);
+
+        assertThatThrownBy(() -> round(new RowSurvey(stores, 1), 3)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void rowsAreCountedAgainBeforeATrimThatWasWithheld() throws IOException, SQLException {
+        round(survey, 2);
+        survey.noteLogsCollected();
+        remove(15);
+
+        assertThatThrownBy(() -> survey.requireAllAgain(table(), horizon(3))).hasMessageContaining("is damaged");
+    }
+
     private void round(RowSurvey by, long horizon) {
+        by.require(table(), table().source(Fixture.SOURCE), horizon(horizon));
+    }
+
+    private Table table() {
         Source shown = events.source().with(new LaneBounds(LaneVector.of(0), LaneVector.of(40), LaneVector.of(4)));
-        by.require(events.table().with(shown), shown, horizon(horizon));
+        Source log = new Source("log", SourceKind.LOG, dir.resolve("log").toString(), 0, List.of(), LaneBounds.NONE);
+        return events.table().with(events.table().changedAt(), events.table().schema(), List.of(shown, log));
     }
 
     private Retention horizon(long revision) {

@@ -1,0 +1,88 @@
+package io.fedcat.workers.correct;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Row;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+
+/** Looks for a batch's keys by reading them, where there is no index. Its cut must stay pinned meanwhile. */
+record KeyScan(Stores stores, Table table, Keys keys) {
+    /**
+     * The rows of a split that have any of the keys.
+     *
+     * @param places those of the corrections that name them
+     */
+    record Hits(Split split, Set<Origin> origins, BitSet places) {}
+
+    /** Those of some of the table's own sources that may have any of the keys. */
+    List<Split> splitsOf(Predicate<Source> wanted) {
+        TableScan scan = TableScan.of(table).where(keys.filter());
+        List<Source> sources = table.sources().stream()
+                .filter(wanted)
+                .filter(source -> !source.showsAttachedTable())
+                .toList();
+        List<Split> splits = new ArrayList<>();
+        if (sources.stream().anyMatch(source -> source.kind() != SourceKind.FILES)) {
+            scan.laneSplitsThroughCache(stores).stream()
+                    .filter(split -> wanted.test(table.source(split.source())))
+                    .forEach(splits::add);
+        }
+        sources.stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .flatMap(source -> scan.fileSplitsThroughCache(stores, source))
+                .forEach(splits::add);
+        return splits;
+    }
+
+    List<Hits> in(List<Split> splits) {
+        return splits.parallelStream()
+                .map(this::in)
+                .filter(hits -> !hits.origins.isEmpty())
+                .toList();
+    }
+
+    /** The rows, with all columns. */
+    List<Row> rowsOf(Hits hits) {
+        List<Row> rows = new ArrayList<>();
+        forEach(TableScan.of(table), hits.split, (batch, row) -> {
+            if (hits.origins.contains(batch.origin(row))) {
+                rows.add(batch.row(row));
+            }
+        });
+        return rows;
+    }
+
+    private Hits in(Split split) {
+        Hits hits = new Hits(split, new HashSet<>(), new BitSet());
+        forEach(TableScan.of(table).select(keys.columns()), split, (batch, row) -> {
+            for (int place : keys.placesOf(batch.row(row).values())) {
+                hits.places.set(place);
+                hits.origins.add(batch.origin(row));
+            }
+        });
+        return hits;
+    }
+
+    private void forEach(TableScan scan, Split split, ObjIntConsumer<Batch> action) {
+        try (BatchReader batches = scan.batches(stores, split)) {
+            for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                for (int row = 0; row < batch.size(); row++) {
+                    action.accept(batch, row);
+                }
+            }
+        }
+    }
+}
