@@ -133,6 +133,7 @@ paths:
       summary: One page of tables, in the order of their names.
       parameters:
         - {name: namespace, in: query, description: Only this namespace., schema: {$ref: "#/components/schemas/Identifier"}}
+        - {name: per_namespace, in: query, description: 'Only the first table of each namespace, in order to list the namespaces.', schema: {type: integer, minimum: 1, maximum: 1}}
         - {name: after, in: query, description: The last table of the page before., schema: {$ref: "#/components/schemas/TableName"}}
         - $ref: "#/components/parameters/Limit"
       responses:

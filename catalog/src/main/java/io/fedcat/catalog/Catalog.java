@@ -40,9 +40,11 @@ import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,10 +235,17 @@ public final class Catalog implements CatalogView {
 
     /** Likewise, of those that the asker may read. */
     public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
-        List<TableList.Entry> found = state.tables()
-                .list(namespace, after)
-                .filter(table -> asker.has(Privilege.READ, table.name()))
-                .limit(pageSize(limit) + 1L)
+        return page(state.tables().list(namespace, after).filter(name -> asker.has(Privilege.READ, name)), limit);
+    }
+
+    /** Likewise, with only the first of each namespace that follows that of {@code after}. */
+    public TableList onePerNamespace(@Nullable TableName after, int limit, Rights asker) {
+        return page(state.tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
+    }
+
+    private TableList page(Stream<TableName> names, int limit) {
+        List<TableList.Entry> found = names.limit(pageSize(limit) + 1L)
+                .map(name -> Objects.requireNonNull(find(name)))
                 .map(table -> new TableList.Entry(
                         table.name(),
                         table.id(),

@@ -36,7 +36,9 @@ import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -179,6 +181,25 @@ public final class FedcatClient implements AutoCloseable {
                         .with("after", after)
                         .with("limit", limit),
                 TableList.class);
+    }
+
+    /** The namespaces in which this client may read a table, in order. It does not list their other tables. */
+    public CompletableFuture<List<String>> namespaces() {
+        return namespacesAfter(null, new LinkedHashSet<>());
+    }
+
+    private CompletableFuture<List<String>> namespacesAfter(@Nullable TableName after, Set<String> found) {
+        Query query = new Query("/v1/tables")
+                .with("per_namespace", 1)
+                .with("after", after)
+                .with("limit", Limits.PAGE_SIZE);
+        return caller.get(query, TableList.class).thenCompose(page -> {
+            page.tables().forEach(table -> found.add(table.name().namespace()));
+            return page.more()
+                    ? namespacesAfter(
+                            page.tables().get(page.tables().size() - 1).name(), found)
+                    : CompletableFuture.completedFuture(List.copyOf(found));
+        });
     }
 
     /** The health of one page of tables, as one node sees it. See {@link #tables}. */

@@ -5,6 +5,7 @@ import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -28,6 +31,8 @@ public final class Tables {
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
+
+    private static final String LAST_NAME = "z".repeat(Limits.NAME_LENGTH);
 
     private final CatalogId catalogId;
     private final LiveTables live;
@@ -216,16 +221,29 @@ public final class Tables {
         return dropped.versionOf(name).orElse(dropped.lastForgotten());
     }
 
-    /** The tables whose names follow {@code after}, in order. */
-    public Stream<Table> list(@Nullable String namespace, @Nullable TableName after) {
+    /** The names that follow {@code after}, in order. */
+    public Stream<TableName> list(@Nullable String namespace, @Nullable TableName after) {
         TreePSet<TableName> rest = after == null ? live.names() : live.names().tailSet(after, false);
         if (namespace != null) {
             rest = rest.tailSet(new TableName(namespace, FIRST_NAME), true);
         }
         return rest.stream()
-                .map(name -> tableOf(live.get(name)))
-                .takeWhile(
-                        table -> namespace == null || table.name().namespace().equals(namespace));
+                .takeWhile(name -> namespace == null || name.namespace().equals(namespace));
+    }
+
+    /** The first wanted name of each namespace that follows that of {@code after}, in order. */
+    public Stream<TableName> onePerNamespace(@Nullable TableName after, Predicate<TableName> wanted) {
+        return Stream.iterate(
+                        firstBeyond(after, wanted),
+                        Optional::isPresent,
+                        last -> firstBeyond(last.orElseThrow(), wanted))
+                .map(Optional::orElseThrow);
+    }
+
+    private Optional<TableName> firstBeyond(@Nullable TableName neighbour, Predicate<TableName> wanted) {
+        return list(null, neighbour == null ? null : new TableName(neighbour.namespace(), LAST_NAME))
+                .filter(wanted)
+                .findFirst();
     }
 
     /**

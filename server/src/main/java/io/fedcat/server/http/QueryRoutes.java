@@ -16,7 +16,7 @@ public final class QueryRoutes {
     /** Checks the request's parameters. */
     public static Query queryOf(Route route, RouteParameters request) {
         return switch (route) {
-            case TABLES -> page(Query.Kind.TABLES, request);
+            case TABLES -> tables(request);
             case TABLE_HEALTH -> page(Query.Kind.HEALTH, request);
             case TROUBLED_TABLES -> Query.page(Query.Kind.TROUBLED_TABLES, null, null, limit(request));
             case PINS -> Query.of(Query.Kind.PINS);
@@ -36,6 +36,16 @@ public final class QueryRoutes {
     /** How long a request for changes may wait for the first. */
     public static long waitMs(RouteParameters request) {
         return orZero(request, "wait_ms", LONGEST_WAIT_MS);
+    }
+
+    private static Query tables(RouteParameters request) {
+        if (request.number("per_namespace", 1, 1) == null) {
+            return page(Query.Kind.TABLES, request);
+        }
+        if (request.parameters().get("namespace") != null) {
+            throw ErrorCode.MALFORMED.exception("expected either namespace or per_namespace; found both");
+        }
+        return Query.onePerNamespace(tableAfter(request), limit(request));
     }
 
     private static Query page(Query.Kind kind, RouteParameters request) {

@@ -39,7 +39,11 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
             collected.requireReadableBy(query.client());
         }
         return switch (query.kind()) {
-            case TABLES -> json(catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));
+            case TABLES ->
+                json(
+                        query.isOnePerNamespace()
+                                ? catalog.onePerNamespace(query.pageAfter(), query.limit(), asker)
+                                : catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));
             case HEALTH ->
                 json(monitor.health()
                         .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker)));

@@ -58,6 +58,11 @@ public record Query(
         return new Query(kind, Stream.ofNullable(after).toList(), namespace, 0, limit);
     }
 
+    /** A voter of an earlier release lists all tables for it, which have the same namespaces. */
+    public static Query onePerNamespace(@Nullable TableName after, int limit) {
+        return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), null, 1, limit);
+    }
+
     public static Query restores(@Nullable TableName after, int limit) {
         return new Query(Kind.RESTORES, Stream.ofNullable(after).toList(), null, 0, limit);
     }
@@ -113,6 +118,10 @@ public record Query(
             case BACKUP, RESTORES -> asker.require(Privilege.ADMIN, Scope.ALL);
             default -> tables.forEach(table -> asker.require(Privilege.READ, table));
         }
+    }
+
+    boolean isOnePerNamespace() {
+        return kind == Kind.TABLES && version == 1;
     }
 
     TableName table() {

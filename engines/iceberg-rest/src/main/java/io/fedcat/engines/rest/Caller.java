@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** What the front asks of the catalog under one credential. */
 final class Caller implements AutoCloseable {
@@ -47,9 +46,13 @@ final class Caller implements AutoCloseable {
                 .thenApply(Outcome::orThrow);
     }
 
-    /** The tables that this caller may read, in one namespace or in all. */
-    CompletableFuture<List<TableName>> tables(@Nullable String namespace) {
+    /** The tables that this caller may read in a namespace. */
+    CompletableFuture<List<TableName>> tables(String namespace) {
         return tablesAfter(namespace, new ArrayList<>());
+    }
+
+    CompletableFuture<List<String>> namespaces() {
+        return catalog.namespaces();
     }
 
     CompletableFuture<Boolean> hasTablesIn(String namespace) {
@@ -62,7 +65,7 @@ final class Caller implements AutoCloseable {
         catalog.close();
     }
 
-    private CompletableFuture<List<TableName>> tablesAfter(@Nullable String namespace, List<TableName> found) {
+    private CompletableFuture<List<TableName>> tablesAfter(String namespace, List<TableName> found) {
         TableName last = found.isEmpty() ? null : found.get(found.size() - 1);
         return catalog.tables(namespace, last, Limits.PAGE_SIZE).thenCompose(page -> {
             page.tables().stream().map(TableList.Entry::name).forEach(found::add);

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.table.TableName;
 import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.netty.util.NetUtil;
@@ -163,13 +162,9 @@ final class Routes implements Handler<HttpServerRequest> {
             return ifExists(
                     caller, parent, Reply.ok(ListNamespacesResponse.builder().build()));
         }
-        return caller.tables(null)
-                .thenApply(tables -> Reply.ok(ListNamespacesResponse.builder()
-                        .addAll(tables.stream()
-                                .map(TableName::namespace)
-                                .distinct()
-                                .map(Namespace::of)
-                                .toList())
+        return caller.namespaces()
+                .thenApply(namespaces -> Reply.ok(ListNamespacesResponse.builder()
+                        .addAll(namespaces.stream().map(Namespace::of).toList())
                         .build()));
     }
 

@@ -88,9 +88,7 @@ public final class FedcatCatalog implements TableCatalog, SupportsNamespaces {
 
     @Override
     public String[][] listNamespaces() {
-        return TableNames.all(client)
-                .map(TableName::namespace)
-                .distinct()
+        return TableNames.namespaces(client)
                 .map(namespace -> new String[] {namespace})
                 .toArray(String[][]::new);
     }

@@ -18,6 +18,10 @@ public final class TableNames {
         return list(client, null);
     }
 
+    public static Stream<String> namespaces(FedcatClient client) {
+        return await(client.namespaces()).stream();
+    }
+
     public static Stream<TableName> in(FedcatClient client, String namespace) {
         return list(client, namespace);
     }

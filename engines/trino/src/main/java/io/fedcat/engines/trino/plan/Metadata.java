@@ -91,10 +91,7 @@ public record Metadata(Names names, Queries queries) implements ConnectorMetadat
     /** A namespace exists while it has a table. */
     @Override
     public List<String> listSchemaNames(ConnectorSession session) {
-        return listTables(session, Optional.empty()).stream()
-                .map(SchemaTableName::getSchemaName)
-                .distinct()
-                .toList();
+        return names.schemas();
     }
 
     @Override

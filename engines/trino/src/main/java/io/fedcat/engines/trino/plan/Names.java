@@ -14,10 +14,12 @@ import io.fedcat.model.table.TableName;
 import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The catalog's tables under Trino's names, which are all in lower case. */
 public record Names(FedcatClient client) {
@@ -41,9 +43,22 @@ public record Names(FedcatClient client) {
 
     /** Of two tables whose names differ only in case, it has the one with the later name: lower case sorts last. */
     Map<SchemaTableName, TableName> list(Optional<String> schema) {
-        return Failures.coded(() -> TableNames.all(client)
-                .filter(table -> schema.map(table.namespace()::equalsIgnoreCase).orElse(true))
+        return Failures.coded(() -> schema.map(this::in)
+                .orElseGet(() -> TableNames.all(client))
                 .collect(toMap(Names::of, table -> table, (earlier, later) -> later)));
+    }
+
+    private Stream<TableName> in(String schema) {
+        return TableNames.namespaces(client)
+                .filter(schema::equalsIgnoreCase)
+                .flatMap(namespace -> TableNames.in(client, namespace));
+    }
+
+    List<String> schemas() {
+        return Failures.coded(() -> TableNames.namespaces(client)
+                .map(namespace -> namespace.toLowerCase(Locale.ROOT))
+                .distinct()
+                .toList());
     }
 
     /**
