@@ -39,7 +39,7 @@ kinds of query in turn. Most are single runs of some seconds after a warm-up.
 by queries that name exactly those tables. So the second layer of the sandbox lets a query open an older copy of its own table, fetched under its own credential, where it used to allow only the cut's files. Linking each cut's files into
 one fixed directory would have kept that exactly, for two system calls a file in each query. A DuckDB is shut down after an error, an interrupt or a spill, after any query that the sandbox would refuse, and after two minutes, since it never forgets a footer.
 
-**A check of a copy holds for 30 s,** unless the file's inode, length or time of writing has changed. A check within 20 ms of a write is not remembered, since the clock may not have ticked. What this gives up is a bit that the disk flips, in a file
+**A check of a copy held for 30 s** ([since withdrawn](../bugs/queries/a-copy-was-trusted-for-30-seconds.md)), unless the file's inode, length or time of writing has changed. A check within 20 ms of a write is not remembered, since the clock may not have ticked. What this gives up is a bit that the disk flips, in a file
 that also leaves the page cache within those 30 s, outside the pages' own zstd checksums. Checking through a mapping in every query was the alternative: about 5% of a scan, but Java 17 cannot unmap. Files that are read in place are still checked before and after each query.
 
 **Runners share copies through hard links.** One process for all of a credential's queries would share everything, compiled code too, but a kill would then fail the others' queries. With links no process needs to know what another is reading,

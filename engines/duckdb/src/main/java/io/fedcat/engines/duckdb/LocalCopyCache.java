@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -62,7 +61,6 @@ final class LocalCopyCache {
         private final Key key;
         private final Path path;
         private final @Nullable Entry entry;
-        private final CheckedColumns checked;
         private int users;
         private long usedAt;
 
@@ -70,23 +68,15 @@ final class LocalCopyCache {
             this.key = key;
             this.path = path;
             this.entry = entry;
-            this.checked = new CheckedColumns(path);
         }
 
         Path path() {
             return path;
         }
 
-        boolean has(Set<?> parts) {
-            return checked.has(parts);
-        }
-
         /** Lets one thread at a time write to the copy, so that queries which need the same columns fetch them once. */
-        synchronized void fill(Set<?> parts, Consumer<Path> copyTo) {
-            if (has(parts)) {
-                return;
-            }
-            Runnable fill = () -> checked.check(parts, () -> copyTo.accept(path));
+        synchronized void fill(Consumer<Path> copyTo) {
+            Runnable fill = () -> copyTo.accept(path);
             if (entry == null) {
                 fill.run();
             } else {

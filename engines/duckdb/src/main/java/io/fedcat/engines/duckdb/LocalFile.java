@@ -2,16 +2,12 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.table.Source;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Projection;
 import java.nio.file.Files;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,14 +54,6 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
                 });
     }
 
-    /** Names what a scan needs of each file of a source: its fields, and the footer, as read by a store that may read the file. */
-    static Set<Object> partsFor(Stores stores, TableScan scan, Source source) {
-        Set<Object> parts = new HashSet<>();
-        Projection.of(scan.table(), source, scan.columns()).fields().forEach(field -> parts.add(field.name()));
-        parts.add(stores.files(scan.table(), source));
-        return parts;
-    }
-
     String path() {
         return copy == null ? split.file().path() : copy.path().toString();
     }
@@ -83,17 +71,12 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
         }
     }
 
-    /** Whether {@link #prepare} has nothing to do. */
-    boolean isReady(Set<Object> parts) {
-        return copy != null && copy.has(parts);
-    }
-
     /** Checks the scan's columns, and fetches them if a copy lacks them. DuckDB checks no checksum by itself. */
-    void prepare(Stores stores, TableScan scan, Set<Object> parts) {
+    void prepare(Stores stores, TableScan scan) {
         if (copy == null) {
             scan.check(stores, split);
         } else {
-            copy.fill(parts, path -> scan.copy(stores, split, path));
+            copy.fill(path -> scan.copy(stores, split, path));
         }
     }
 }

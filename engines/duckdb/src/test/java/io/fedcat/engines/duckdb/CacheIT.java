@@ -40,10 +40,15 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -456,6 +461,68 @@ class CacheIT {
         assertThat(replaced).doesNotExist();
         assertThat(table.cacheFiles("files")).hasSize(1);
         assertThat(table.cacheFiles("notes")).hasSize(1);
+    }
+
+    /** {@code DraftTest} damages a file between any two reads. */
+    @Test
+    void aFileThatIsDamagedWhileACopyIsBeingWrittenIsNotCopied() {
+        TestTable table = CATALOG.create("t.meanwhile");
+        table.put(LOG, 0, 100, id -> Map.of());
+        render(table);
+        Table cut = table.cut().table();
+        Cover.Piece piece = available(table).pieces().get(0);
+        CacheDirectory directory =
+                CATALOG.stores().files(cut, cut.source(FILES)).cache();
+        List<CacheDirectory.Selection> damagedAfterTheFirstLane = new AbstractList<>() {
+            @Override
+            public CacheDirectory.Selection get(int lane) {
+                if (lane == 1) {
+                    flipABitOfTheFirstColumn(Path.of(piece.file().path()));
+                }
+                return new CacheDirectory.Selection(
+                        piece.file(), List.of(piece.ranges().get(lane)));
+            }
+
+            @Override
+            public int size() {
+                return 2;
+            }
+        };
+
+        assertThatThrownBy(() -> directory.write(
+                        cut.changedAt(),
+                        Projection.all(cut, cut.source(FILES)),
+                        damagedAfterTheFirstLane,
+                        List.of(),
+                        range -> BatchReader.empty()))
+                .isInstanceOf(DamagedCacheException.class);
+    }
+
+    /** A write through a mapping that is dirty already sets no time on the file, and neither does a failing disk. */
+    @Test
+    void aLocalCopyThatChangesWithoutATraceIsMendedBeforeTheNextQuery() throws IOException {
+        TestTable table = CATALOG.create("t.rotten");
+        table.put(LOG, 0, 1000, id -> Map.of());
+        render(table);
+        String query = "SELECT sum(id)::BIGINT FROM t.rotten";
+        CATALOG.query(query);
+        Path copy = Disk.list(LocalCopyCache.ofThisProcess()
+                        .directoryOf(table.cut().table().id()))
+                .get(0);
+        byte[] sound = Files.readAllBytes(copy);
+
+        try (FileChannel channel = FileChannel.open(copy, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes =
+                    channel.map(FileChannel.MapMode.READ_WRITE, 0, sound.length).put(0, sound);
+            Files.setLastModifiedTime(copy, FileTime.fromMillis(0));
+            // These are the header and the start of the first page.
+            for (int at = 4; at < 40; at++) {
+                CATALOG.query(query);
+                bytes.put(at, (byte) (sound[at] ^ 2));
+                assertThat(CATALOG.query(query)).as("byte %s", at).containsExactly(row(499_500L));
+                assertThat(copy).hasBinaryContent(sound);
+            }
+        }
     }
 
     /** Whoever opens a pipe waits for a writer, as for a store that has fallen silent. */

@@ -6,13 +6,8 @@ import io.fedcat.stores.DataFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,34 +27,6 @@ class LocalCopyCacheTest {
         assertThat(cache.acquire(1, file("c"), "")).isPresent();
         assertThat(first.path()).exists();
         assertThat(second.path()).doesNotExist();
-    }
-
-    @Test
-    void aCopyIsCheckedAgainOnlyForOtherColumnsOrAfterAWrite(@TempDir Path dir) throws IOException {
-        LocalCopyCache.Copy copy =
-                new LocalCopyCache(dir, 25).acquire(1, file("a"), "").orElseThrow();
-        Files.setLastModifiedTime(copy.path(), FileTime.fromMillis(0));
-        List<Path> checks = new ArrayList<>();
-
-        copy.fill(Set.of("a", "b"), checks::add);
-        copy.fill(Set.of("b"), checks::add);
-        assertThat(checks).hasSize(1);
-        assertThat(copy.has(Set.of("a", "c"))).isFalse();
-
-        Files.write(copy.path(), new byte[0]);
-        Files.setLastModifiedTime(copy.path(), FileTime.fromMillis(1));
-        assertThat(copy.has(Set.of("b"))).isFalse();
-    }
-
-    @Test
-    void aCheckOfAFileThatHasJustBeenWrittenIsNotRemembered(@TempDir Path dir) throws IOException {
-        LocalCopyCache.Copy copy =
-                new LocalCopyCache(dir, 25).acquire(1, file("a"), "").orElseThrow();
-        Files.setLastModifiedTime(copy.path(), FileTime.from(Instant.now().plusSeconds(3600)));
-
-        copy.fill(Set.of("a"), path -> {});
-
-        assertThat(copy.has(Set.of("a"))).isFalse();
     }
 
     @Test

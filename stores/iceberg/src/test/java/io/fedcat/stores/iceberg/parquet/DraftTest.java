@@ -137,6 +137,32 @@ class DraftTest {
         assertThatThrownBy(() -> writer(fields).merge(List.of(file))).isInstanceOf(MissingDataException.class);
     }
 
+    /** The merged file would get a good checksum. Large row groups are copied as they are, and small ones are decoded. */
+    @ParameterizedTest
+    @CsvSource({"100", "40000"})
+    void damageBetweenAnyTwoReadsOfAMergeNeverReachesItsFile(int count) throws IOException {
+        org.apache.iceberg.DataFile file = writer(FIELDS).writeOne(batchesOf(rows(count, 12, 1, 0)));
+        Path path = Path.of(file.location());
+        byte[] sound = Files.readAllBytes(path);
+        Path expected = Path.of(writer(FIELDS).merge(List.of(file)).location());
+        int refused = 0;
+
+        for (int soundReads = 0; ; soundReads++) {
+            RottingFiles rotting = new RottingFiles(sound, soundReads);
+            String merged = dir.resolve("merged-" + soundReads + ".parquet").toString();
+            try {
+                assertThat(Path.of(new ParquetWriter(rotting, FIELDS, () -> merged)
+                                .merge(List.of(file))
+                                .location()))
+                        .hasSameBinaryContentAs(expected);
+                break;
+            } catch (MissingDataException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isGreaterThan(COLUMNS.size());
+    }
+
     /** {@code StockEnginesLongIT} and {@code DifferentialLongIT} show what Spark and Trino make of the others. */
     @Test
     void onlyTypesWithARangeHaveBoundsInTheFooter() throws SQLException {
