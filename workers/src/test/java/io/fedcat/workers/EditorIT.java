@@ -19,18 +19,21 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Exported;
@@ -38,6 +41,7 @@ import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -221,11 +225,8 @@ class EditorIT extends OnOneTable {
     void whatIsLeftIsExportedIfDataIsLostWithADeadFile() throws IOException {
         correct(List.of(deletion(201)));
         Edits edits = shipments.table().edits();
-        try (Stream<Path> files = Files.walk(ownDirectory())) {
-            for (Path file : files.filter(each -> each.toString().matches(".*[.](dead|parquet)"))
-                    .toList()) {
-                Files.delete(file);
-            }
+        for (Path file : ownFiles("dead|parquet")) {
+            Files.delete(file);
         }
 
         assertThatThrownBy(new TableSalvager(shipments.context("operator"), null)::salvage)
@@ -235,6 +236,42 @@ class EditorIT extends OnOneTable {
         assertThat(Exported.of(shipments, dir).rows("other"))
                 .extracting(row -> row.get("id"))
                 .containsAll(LongStream.range(100, 300).boxed().toList());
+    }
+
+    @Test
+    void theRecordOfARowThatTheTableHasDeletedIsNoLoss() throws IOException {
+        correct(List.of(deletion(1)));
+
+        Exported exported = afterLosingAFile();
+
+        assertThat(exported.rows("missing")).hasSize(10);
+        assertThat(exported.counts().rows()).isEqualTo(10);
+    }
+
+    @Test
+    void onlyTheNewestRowOfAKeyThatEditsWroteIsMissing() throws IOException {
+        for (String status : List.of("older", "newer")) {
+            try (Turn unsaved = Turn.await(shipments.context("editor"), FILES, ClaimKind.EDIT, LaneSet.NONE)) {
+                Table table = unsaved.table();
+                RowChanges.Builder changes = new RowChanges.Builder(table, table.changedAt());
+                changes.add(Arrays.asList(999L, status, 1));
+                StagedEdit.of(
+                        shipments.stores(),
+                        table,
+                        unsaved.token(),
+                        DeadSet.NONE,
+                        changes.build().added(),
+                        0);
+            }
+        }
+
+        Exported exported = afterLosingAFile();
+
+        assertThat(exported.rows("missing"))
+                .hasSize(11)
+                .extracting(row -> row.get("status"))
+                .contains("newer");
+        assertThat(exported.rows("other")).extracting(row -> row.get("status")).containsExactly("older");
     }
 
     @Test
@@ -256,6 +293,26 @@ class EditorIT extends OnOneTable {
                     .containsExactly(7L);
             assertThat(((Split.OfFile) splits.get(1)).file().rangeOf(DataFile.ORIGIN_POSITION))
                     .isNotNull();
+        }
+    }
+
+    /** The file has ten new rows. */
+    private Exported afterLosingAFile() throws IOException {
+        List<Path> before = ownFiles("parquet");
+        shipments.move(LOG, ROWS);
+        shipments.handOff(10);
+        for (Path file : ownFiles("parquet")) {
+            if (!before.contains(file)) {
+                Files.delete(file);
+            }
+        }
+        return Exported.afterSalvage(shipments, dir);
+    }
+
+    private List<Path> ownFiles(String endings) throws IOException {
+        try (Stream<Path> files = Files.walk(ownDirectory())) {
+            return files.filter(each -> each.toString().matches(".*[.](" + endings + ")"))
+                    .toList();
         }
     }
 

@@ -286,13 +286,26 @@ class OldBackupIT {
     }
 
     @Test
-    void recordsThatACollectorHasLetGoButThatCanBeReadStayInTheTable() {
+    void recordsThatACollectorHasLetGoButThatCanBeReadStayInTheTable() throws IOException {
         accept(belowTheFloor);
 
         salvage(belowTheFloor);
 
         publish(belowTheFloor);
         belowTheFloor.assertExact();
+
+        Path backup = Files.write(
+                dir.resolve("after-the-salvage"),
+                belowTheFloor.client().cluster().backup().join());
+        try (LocalCluster again = oneNode("below-the-floor").restoring(backup).start();
+                Shipments shipments = new Shipments(again, belowTheFloor)) {
+            assertThat(Quarantine.of(shipments.client())
+                            .orElseThrow()
+                            .checkAndLift(shipments.name())
+                            .missing())
+                    .isEmpty();
+            shipments.assertExact();
+        }
     }
 
     @Test

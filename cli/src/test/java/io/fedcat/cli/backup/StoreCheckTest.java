@@ -55,12 +55,12 @@ class StoreCheckTest {
             RowReader rows = RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L)));
             stores.files(table, files).write(7, Projection.all(table, files), rows);
 
-            assertThat(StoreCheck.beforeTakeover(stores, table, aMinuteAgo, false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, aMinuteAgo, 0, false)
                             .conflicts())
                     .singleElement()
                     .asString()
                     .contains("still in use");
-            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), 0, false)
                             .passed())
                     .isTrue();
         }
@@ -96,7 +96,7 @@ class StoreCheckTest {
             store.append(1, List.of("{\"id\": 1}".getBytes(StandardCharsets.UTF_8)));
             store.collect(new Retention(9, 9, 9, List.of(), List.of(secondLaneMoved), List.of(), table.catalogId()));
 
-            assertThat(StoreCheck.beforeTakeover(stores, table, 100, false).missing())
+            assertThat(StoreCheck.beforeTakeover(stores, table, 100, 0, false).missing())
                     .singleElement()
                     .asString()
                     .contains("lane 1", "below 1");
@@ -113,13 +113,13 @@ class StoreCheckTest {
             write(stores, table, 7);
 
             setTimes(directory, Instant.now().plusSeconds(300));
-            assertThat(StoreCheck.beforeTakeover(stores, table, restoredAt, false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, restoredAt, 0, false)
                             .conflicts())
                     .singleElement()
                     .asString()
                     .contains("still in use", "backup accept");
             setTimes(directory, Instant.now().minusSeconds(600));
-            assertThat(StoreCheck.beforeTakeover(stores, table, restoredAt - 300_000_000, false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, restoredAt - 300_000_000, 0, false)
                             .passed())
                     .isTrue();
         }
@@ -133,7 +133,7 @@ class StoreCheckTest {
         try (Stores stores = new Stores()) {
             stores.takeOver(table, table.source("store"), 1000 * later.toEpochMilli());
 
-            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), 0, false)
                             .conflicts())
                     .singleElement()
                     .asString()
@@ -149,7 +149,7 @@ class StoreCheckTest {
             write(stores, table, 7);
             List<Path> before = walk(directory);
 
-            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), false)
+            assertThat(StoreCheck.beforeTakeover(stores, table, 1000 * System.currentTimeMillis(), 0, false)
                             .passed())
                     .isTrue();
             assertThat(walk(directory)).isEqualTo(before);

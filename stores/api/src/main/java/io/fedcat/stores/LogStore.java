@@ -37,6 +37,13 @@ public interface LogStore extends LaneStore {
     /** What {@link #join} returns, without taking a hold. */
     LaneVector floor(int lanes);
 
+    /**
+     * For each lane, the position from which the table's own holds keep the records. That is below the {@link #floor} if a salvage has kept them.
+     *
+     * @param takenBy a hold that was taken after this version does not count until a collector has moved it, since it may have come too late
+     */
+    LaneVector heldFrom(int lanes, long takenBy);
+
     /** For each lane, the first position that it still has. That is below the {@link #floor} until a trim has been carried out. */
     LaneVector firstPositions(int lanes);
 

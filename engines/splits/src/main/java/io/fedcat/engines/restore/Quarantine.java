@@ -29,6 +29,7 @@ public final class Quarantine {
     /** The restored catalog's first version. It is above each of the old one's tokens, and below each of its own. */
     private final long restoredAt;
 
+    private final long backupVersion;
     private final boolean unnoticed;
 
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
@@ -36,6 +37,7 @@ public final class Quarantine {
         this.catalog = catalog;
         RestoreList.Restore last = first.restores().get(first.restores().size() - 1);
         restoredAt = last.version();
+        backupVersion = last.backupVersion();
         unnoticed = first.unnoticed();
         RestoreList page = first;
         tables.addAll(page.quarantined());
@@ -78,13 +80,13 @@ public final class Quarantine {
                 List<String> unreached = table.restoredAt() > 0 ? takeOver(stores, table, table.sources()) : List.of();
                 return StoreCheck.ofRows(stores, table).lacking(unreached);
             }
-            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, unnoticed);
+            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, backupVersion, unnoticed);
             if (check.passed()) {
                 check = check.lacking(takeOver(stores, table, table.sources()));
             }
             if (check.passed()) {
                 // The old catalog's collector was free to delete until just now.
-                check = StoreCheck.ofBounds(stores, table);
+                check = StoreCheck.ofBounds(stores, table, backupVersion);
             }
             if (check.passed()) {
                 lift(name);

@@ -31,10 +31,13 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
      * Reads every row.
      *
      * @param version the restored catalog's first
+     * @param backupVersion that of its backup
      * @param unnoticed see {@link io.fedcat.model.report.RestoreList#unnoticed}
      */
-    public static StoreCheck beforeTakeover(Stores stores, Table table, long version, boolean unnoticed) {
-        List<String> missing = new ArrayList<>(ofRows(stores, table).missing());
+    public static StoreCheck beforeTakeover(
+            Stores stores, Table table, long version, long backupVersion, boolean unnoticed) {
+        List<String> missing =
+                new ArrayList<>(ofRows(stores, table, backupVersion).missing());
         List<String> conflicts = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         // Last, so that the old catalog has had as long as possible to show itself.
@@ -56,7 +59,11 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
 
     /** Reads every row. */
     public static StoreCheck ofRows(Stores stores, Table table) {
-        return ofBounds(stores, table)
+        return ofRows(stores, table, Long.MAX_VALUE);
+    }
+
+    private static StoreCheck ofRows(Stores stores, Table table, long backupVersion) {
+        return ofBounds(stores, table, backupVersion)
                 .lacking(Verifier.verify(stores, table, Verifier.LanesBegin.AT_THEIR_FIRST_ROW).findings().stream()
                         .filter(finding -> finding.kind() == Finding.Kind.MISSING)
                         .map(Finding::detail)
@@ -64,12 +71,12 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
     }
 
     /** Reads bounds and listings, and no row. */
-    static StoreCheck ofBounds(Stores stores, Table table) {
+    static StoreCheck ofBounds(Stores stores, Table table, long backupVersion) {
         List<String> missing = new ArrayList<>();
         for (Source source : table.sources()) {
             try {
                 if (source.kind() == SourceKind.LOG) {
-                    missing.addAll(belowFloor(stores.log(table, source), source));
+                    missing.addAll(belowFloor(stores.log(table, source), source, backupVersion));
                 }
                 stores.requireSound(table, source);
             } catch (StoreException e) {
@@ -90,14 +97,19 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
 
     /**
      * The table's hold on a log may have moved on since the backup. The records would then be there to read today, and be
-     * trimmed by another table's collector tomorrow.
+     * trimmed by another table's collector tomorrow. Those that a salvage has published and kept are held again.
      */
-    private static List<String> belowFloor(LogStore store, Source log) {
+    private static List<String> belowFloor(LogStore store, Source log, long backupVersion) {
         // The table will take the lanes that the log has gained since the backup, from their first positions on.
         int lanes = store.ends(log.lanes().count()).size();
         LaneVector start = log.lanes().start().edit(lanes).build();
         LaneVector floor = store.floor(lanes);
+        LaneVector end = log.lanes().end().edit(lanes).build();
+        LaneVector held = store.heldFrom(lanes, backupVersion);
+        LaneVector first = store.firstPositions(lanes);
         return IntStream.range(0, start.size())
+                .filter(lane ->
+                        Math.max(held.get(lane), first.get(lane)) > start.get(lane) || end.get(lane) < floor.get(lane))
                 .filter(lane -> start.get(lane) < floor.get(lane))
                 .mapToObj(lane -> "lane %d of '%s' starts at %d, but a collector has let go of all below %d"
                         .formatted(lane, log.name(), start.get(lane), floor.get(lane)))

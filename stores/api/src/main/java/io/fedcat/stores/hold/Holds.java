@@ -264,6 +264,15 @@ public final class Holds {
         return highest(read(Note::isFloor).values(), lanes);
     }
 
+    /** See {@link io.fedcat.stores.LogStore#heldFrom}. */
+    public LaneVector heldFrom(TableName table, int lanes, long takenBy) {
+        return lowest(
+                read(hold -> hold.isOf(catalogId, table)
+                                && (hold.version() <= takenBy || hold.start().size() > 0))
+                        .values(),
+                lanes);
+    }
+
     /**
      * Moves a table's hold to what a retention needs.
      *
@@ -474,9 +483,13 @@ public final class Holds {
                                 && !name.startsWith(LOSS_MARK),
                         mark -> mark.isOf(catalogId, table))
                 .values();
+        return lowest(marks, lanes);
+    }
+
+    private static LaneVector lowest(Collection<Note> notes, int lanes) {
         return LaneVector.of(IntStream.range(0, lanes)
                 .mapToLong(
-                        lane -> marks.stream().mapToLong(mark -> mark.at(lane)).reduce(Long.MAX_VALUE, Math::min))
+                        lane -> notes.stream().mapToLong(note -> note.at(lane)).reduce(Long.MAX_VALUE, Math::min))
                 .toArray());
     }
 

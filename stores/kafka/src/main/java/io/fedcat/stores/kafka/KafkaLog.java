@@ -115,6 +115,14 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public LaneVector heldFrom(int lanes, long takenBy) {
+        TopicDescription description = checks.requireSameTopic();
+        return boardOf(description).exists()
+                ? holds(description).heldFrom(tenancy.table(), lanes, takenBy)
+                : floor(lanes);
+    }
+
+    @Override
     public LaneVector floor(int lanes) {
         TopicDescription description = checks.requireSameTopic();
         return orTopicStarts(

@@ -109,6 +109,12 @@ final class LocalLog implements LogStore {
         return orFirstPositions(holds.floor(count));
     }
 
+    @Override
+    public LaneVector heldFrom(int count, long takenBy) {
+        requireSameLog();
+        return holds.heldFrom(tenancy.table(), count, takenBy);
+    }
+
     /** A floor is taken down once it has been carried out, so the lanes must be looked at after it. */
     private LaneVector orFirstPositions(LaneVector floor) {
         LaneVector first = firstPositions(floor.size());
