@@ -5,6 +5,7 @@ import io.fedcat.harness.queries.live.LoadTableBenchmark;
 import io.fedcat.harness.queries.live.PlanningBenchmark;
 import io.fedcat.harness.queries.scans.S3Benchmark;
 import io.fedcat.harness.queries.scans.ScansBenchmark;
+import io.fedcat.harness.queries.tidewater.LogToFilesBenchmark;
 import io.fedcat.harness.queries.tidewater.TidewaterBenchmark;
 import picocli.CommandLine.Command;
 
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "BENCHMARK",
         subcommands = {
             TidewaterBenchmark.class,
+            LogToFilesBenchmark.class,
             ScansBenchmark.class,
             S3Benchmark.class,
             PlanningBenchmark.class,

@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.live;
 
+import io.fedcat.harness.queries.ConnectSink;
 import io.fedcat.harness.queries.Figure;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.harness.queries.Testbed;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,7 +59,18 @@ public final class FreshnessBenchmark extends LiveBenchmark {
         testbed.start(kafka, s3);
         jvmFlags.add("-D" + StoreSettings.PROPERTY + "=" + testbed.writeStoreSettings());
         LiveTable table = createTable(testbed, LiveTable.createTopic(kafka), s3.location() + "/fedcat");
-        Trino trino = startEngines(testbed, table, new ConnectSink(testbed.dir().resolve("sink"), kafka, s3));
+        Trino trino = startEngines(
+                testbed,
+                table,
+                new ConnectSink(
+                        testbed.dir().resolve("sink"),
+                        kafka,
+                        s3,
+                        LiveTable.NAME,
+                        LiveTable.COLUMNS.stream()
+                                .map(column ->
+                                        Map.entry(column.name(), column.type().toString()))
+                                .toList()));
         EventSchedule schedule = table.startWriters(events, Duration.ofMinutes(2), 0, false);
 
         testbed.say("warming up");
@@ -94,7 +107,7 @@ public final class FreshnessBenchmark extends LiveBenchmark {
                 "iceberg.catalog.type=rest\niceberg.rest-catalog.uri=http://%s:%s\n"
                         .formatted(Port.HOST, table.startFront()),
                 sink.s3().settings());
-        table.start("sink", sink.install(Duration.ofMinutes(1)));
+        table.start("sink", sink.install(2, Duration.ofMinutes(1)));
         table.start("trino", trino.install(jdk));
         table.awaitLine("sink", ConnectSink.READY);
         table.awaitLine("trino", Trino.READY);

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,13 @@ final class Deployment {
         int pools = 1;
 
         @Option(
+                names = "--pool-cores",
+                paramLabel = "LIST",
+                split = ":",
+                description = "Each pool's own cores, for taskset, as in 0-1:2-3. Keep the benchmark itself off them.")
+        List<String> poolCores = new ArrayList<>();
+
+        @Option(
                 names = "--jvm-options",
                 paramLabel = "TEXT",
                 description = "For the pools, the front and the SQL server. NAME stands for each one's name.")
@@ -88,7 +96,7 @@ final class Deployment {
     final FileIO bucket;
 
     private final PostgresServer postgres;
-    private final StoreServer s3;
+    final StoreServer s3;
     private final Port sqlPort = Port.reserveAny();
 
     Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic) throws IOException {
@@ -187,7 +195,10 @@ final class Deployment {
 
     private void startServices(Options options) throws IOException {
         for (int pool = 1; pool <= options.pools; pool++) {
-            product.startService(POOL + pool, options.jvmOptions, "workers", "--name", POOL + pool);
+            List<String> pinned = pool > options.poolCores.size()
+                    ? List.of()
+                    : List.of("taskset", "-c", options.poolCores.get(pool - 1));
+            product.startService(pinned, POOL + pool, options.jvmOptions, "workers", "--name", POOL + pool);
         }
         product.startService(FRONT, options.jvmOptions, "iceberg-rest", "--port", Integer.toString(frontPort.number()));
         product.startService(SQL, options.jvmOptions, "sql-server", "--listen", sqlUrl().getAuthority());

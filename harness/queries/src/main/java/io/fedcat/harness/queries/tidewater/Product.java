@@ -69,9 +69,21 @@ final class Product implements AutoCloseable {
 
     /** @param jvmOptions in which {@code NAME} stands for the service's name */
     void startService(String name, String jvmOptions, String... arguments) throws IOException {
+        startService(List.of(), name, jvmOptions, arguments);
+    }
+
+    /** @param wrapper the words of a command that then becomes the service */
+    void startService(List<String> wrapper, String name, String jvmOptions, String... arguments) throws IOException {
         ProcessBuilder command = command(arguments).redirectErrorStream(true).redirectOutput(log(name));
+        command.command().addAll(0, wrapper);
         command.environment().put("FEDCAT_JAVA_OPTS", jvmOptions.replace("NAME", name));
         services.put(name, command);
+        restart(name);
+    }
+
+    /** Starts another system's process, which ends with these. */
+    void startPeer(String name, List<String> command) throws IOException {
+        services.put(name, new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log(name)));
         restart(name);
     }
 

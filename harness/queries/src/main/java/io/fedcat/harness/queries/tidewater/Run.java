@@ -131,7 +131,11 @@ final class Run {
             front.finish();
             scorecard.addTimes(measured);
             scorecard.addCosts(before, after);
-            afterTheFault.ifPresent(scorecard::addRecovery);
+            afterTheFault.ifPresent(window -> {
+                scorecard.addRecovery(window);
+                testbed.say(scorecard.course(FrontLoad.LOAD_TABLE, window));
+                testbed.say(scorecard.course(Analysts.FRESHNESS, window));
+            });
         }
     }
 

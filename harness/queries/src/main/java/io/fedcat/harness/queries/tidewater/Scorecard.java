@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Turns what a run has noted into figures, and holds them to the targets. */
@@ -114,6 +117,23 @@ final class Scorecard {
                         "s after the fault",
                         null)
                 .atMost(RECOVERY_S));
+        Window recovered = new Window(after.fromMs() + (long) (1000 * RECOVERY_S), after.toMs());
+        new TreeMap<>(Map.of(FrontLoad.LOAD_TABLE, LOAD_TABLE, Analysts.FRESHNESS, freshness))
+                .forEach((work, limit) -> {
+                    List<Duration> times = logbook.times(work, recovered);
+                    if (!times.isEmpty()) {
+                        figures.add(withP99Target(Figure.of(work + ", from 15 s after the fault", times), limit));
+                    }
+                });
+    }
+
+    /** For people: the longest time that the work took in each second. */
+    String course(String work, Window window) {
+        return LongStream.iterate(window.fromMs(), window::has, ms -> ms + 1000)
+                .mapToObj(ms -> figure(work, new Window(ms, ms + 1000))
+                        .map(second -> Long.toString((long) second.maxMs()))
+                        .orElse("-"))
+                .collect(Collectors.joining(" ", work + ", the most ms in each second since the fault: ", ""));
     }
 
     Report report(String setup) {

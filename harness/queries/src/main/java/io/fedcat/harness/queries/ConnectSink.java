@@ -1,12 +1,12 @@
-package io.fedcat.harness.queries.live;
+package io.fedcat.harness.queries;
 
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.local.Jvm;
 import io.fedcat.local.stores.Artifacts;
 import io.fedcat.local.stores.KafkaBroker;
-import io.fedcat.local.stores.S3Server;
-import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.local.stores.StoreServer;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,22 +16,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.Types;
 
 /**
- * Iceberg's Kafka Connect sink, which copies the live table's topic into an Iceberg table of the same name. Its catalog is a
+ * Iceberg's Kafka Connect sink, which copies a topic into an Iceberg table of the same name. Its catalog is a
  * SQLite file, so that loading the table costs Trino no call to another process.
+ *
+ * @param columns in order, each with its type as Iceberg names it
  */
-record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
-    static final String READY = "Sink task finished initialization and start";
-
-    private static final int TASKS = 2;
+public record ConnectSink(
+        Path home, KafkaBroker kafka, StoreServer s3, TableName table, List<Map.Entry<String, String>> columns) {
+    public static final String READY = "Sink task finished initialization and start";
 
     /** For Trino's catalog. */
-    String trinoProperties() {
+    public String trinoProperties() {
         return """
                 iceberg.catalog.type=jdbc
                 iceberg.jdbc-catalog.catalog-name=iceberg
@@ -42,7 +45,7 @@ record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
     }
 
     /** Fetches Kafka Connect and the sink, and returns the command that starts them. */
-    List<String> install(Duration commitEvery) throws IOException {
+    public List<String> install(int tasks, Duration commitEvery) throws IOException {
         Files.createDirectories(home);
         createTable();
         kafka.createTopic("control-iceberg", 1, Map.of());
@@ -76,9 +79,9 @@ record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
                 iceberg.catalog.warehouse=%s/sink
                 iceberg.catalog.io-impl=org.apache.iceberg.aws.s3.S3FileIO
                 """.formatted(
-                                        TASKS,
-                                        LiveTable.NAME.name(),
-                                        LiveTable.NAME,
+                                        tasks,
+                                        table.name(),
+                                        table,
                                         commitEvery.toMillis(),
                                         kafka.address(),
                                         catalogUrl(),
@@ -93,7 +96,26 @@ record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
                 connector.toString());
     }
 
+    /** How many rows it has committed. */
+    public long rows() {
+        try (JdbcCatalog catalog = catalog()) {
+            Snapshot snapshot =
+                    catalog.loadTable(TableIdentifier.parse(table.toString())).currentSnapshot();
+            return snapshot == null ? 0 : Long.parseLong(snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP));
+        }
+    }
+
     private void createTable() {
+        List<Types.NestedField> fields = new ArrayList<>();
+        columns.forEach(column -> fields.add(Types.NestedField.optional(
+                fields.size() + 1, column.getKey(), Types.fromPrimitiveString(column.getValue()))));
+        try (JdbcCatalog catalog = catalog()) {
+            catalog.createNamespace(Namespace.of(table.namespace()));
+            catalog.createTable(TableIdentifier.parse(table.toString()), new Schema(fields));
+        }
+    }
+
+    private JdbcCatalog catalog() {
         Map<String, String> properties = new HashMap<>(s3.settings());
         properties.putAll(Map.of(
                 "uri",
@@ -104,18 +126,9 @@ record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
                 s3.location() + "/sink",
                 "io-impl",
                 "org.apache.iceberg.aws.s3.S3FileIO"));
-        List<Types.NestedField> fields = new ArrayList<>();
-        for (ColumnSpec column : LiveTable.COLUMNS) {
-            fields.add(Types.NestedField.optional(
-                    fields.size() + 1,
-                    column.name(),
-                    Types.fromPrimitiveString(column.type().toString())));
-        }
-        try (JdbcCatalog catalog = new JdbcCatalog()) {
-            catalog.initialize("iceberg", properties);
-            catalog.createNamespace(Namespace.of(LiveTable.NAME.namespace()));
-            catalog.createTable(TableIdentifier.parse(LiveTable.NAME.toString()), new Schema(fields));
-        }
+        JdbcCatalog catalog = new JdbcCatalog();
+        catalog.initialize("iceberg", properties);
+        return catalog;
     }
 
     private String catalogUrl() {
