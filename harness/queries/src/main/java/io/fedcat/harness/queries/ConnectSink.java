@@ -58,6 +58,8 @@ public record ConnectSink(
                 value.converter.schemas.enable=false
                 offset.storage.file.filename=%s
                 plugin.discovery=service_load
+                # Only so often does a task without new records notice that it should commit.
+                offset.flush.interval.ms=5000
                 """.formatted(kafka.address(), home.resolve("offsets")));
         String bucket = s3.settings().entrySet().stream()
                 .map(setting -> "iceberg.catalog.%s=%s\n".formatted(setting.getKey(), setting.getValue()))

@@ -4,6 +4,7 @@ import io.fedcat.harness.simulation.machine.Dice;
 import io.fedcat.harness.simulation.machine.Trace;
 import io.fedcat.harness.simulation.steps.Ending;
 import io.fedcat.harness.simulation.steps.Step;
+import io.fedcat.harness.simulation.steps.Unsalvageable;
 import io.fedcat.harness.simulation.world.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,6 +26,8 @@ public final class History implements BiFunction<Long, Path, List<Object>> {
         StringWriter failure = new StringWriter();
         try (World world = new World(seed, dir, trace)) {
             play(world);
+        } catch (Unsalvageable end) {
+            trace.count("lost dead files");
         } catch (RuntimeException | AssertionError e) {
             e.printStackTrace(new PrintWriter(failure));
         }

@@ -36,6 +36,7 @@ class SimulationTest {
                         "stores gone back",
                         "restores that passed",
                         "salvages",
+                        "snapshots of a busy front",
                         "later rows sought",
                         "discards");
     }

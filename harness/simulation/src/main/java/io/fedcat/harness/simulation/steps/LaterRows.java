@@ -79,6 +79,18 @@ final class LaterRows {
         }
     }
 
+    /** Any row of a table that has lost a dead file may be dead, so none is missing. */
+    static void exportInDoubt(World world) {
+        Path dir = world.dir().resolve("export-" + world.model().nextNumber());
+        world.operate("backup export @ " + dir).require("the export");
+        read(dir)
+                .forEach(row -> world.model()
+                        .requireOnceGiven(idOf(row), row, world.model().now().columns()));
+        if (!read(dir.resolve("missing")).isEmpty()) {
+            throw new Violation("a row that may have been deleted was exported as missing");
+        }
+    }
+
     private void forgiveIfAStoreWentBack(World world) {
         if (storesGoneBack != world.damage().storesGoneBack()) {
             storesGoneBack = world.damage().storesGoneBack();

@@ -40,7 +40,10 @@ final class Query implements Step {
         maybeWait(world, job, cut);
         Reading reading = new Reading(cut.table(), way, job.stores());
         maybeWait(world, job, cut);
-        Sighting seen = reading.read(job.stores());
+        judge(world, job, cut, reading.read(job.stores()), way.toString());
+    }
+
+    static void judge(World world, Job job, PinnedCut cut, Sighting seen, String way) {
         world.machine().requireAlive();
         world.trace().count("queries");
         world.model().check(cut.version(), seen);
@@ -50,7 +53,7 @@ final class Query implements Step {
         });
     }
 
-    private static void maybeWait(World world, Job job, PinnedCut cut) {
+    static void maybeWait(World world, Job job, PinnedCut cut) {
         Duration left = cut.pinRemaining();
         if (world.dice().oneIn(2) && !left.isNegative()) {
             job.sleep(left.multipliedBy(world.dice().oneOf(1, 9, 9)).dividedBy(10));

@@ -5,7 +5,13 @@ import io.fedcat.harness.simulation.model.Violation;
 import io.fedcat.harness.simulation.world.Job;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What an operator does about stores that lack data. Every row that could still be read must stay as it is. */
 final class Salvage {
@@ -29,6 +35,10 @@ final class Salvage {
             giveUpLog(world);
             exit = world.operateAfterCrash(salvage);
         }
+        if (!exit.succeeded() && exit.err().contains("lost dead file") && lacksADeadFile(world)) {
+            LaterRows.exportInDoubt(world);
+            throw new Unsalvageable();
+        }
         exit.require("the salvage");
         Sighting after = world.observer().look();
         after.failure().ifPresent(failure -> {
@@ -37,6 +47,16 @@ final class Salvage {
         long version = world.observer().version();
         world.model().settle(version, after);
         world.damage().end(version);
+    }
+
+    private static boolean lacksADeadFile(World world) {
+        try (Stream<Path> files = Files.walk(world.dir())) {
+            Set<String> names =
+                    files.map(file -> String.valueOf(file.getFileName())).collect(Collectors.toSet());
+            return world.observer().table().edits().dead().stream().anyMatch(file -> !names.contains(file.path()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Without its snapshot, a file store cannot show that it is not the catalog that has gone back. */

@@ -29,6 +29,7 @@ public interface Step {
                 new EditRows(),
                 new Fold(),
                 new Render(),
+                new BusyFront(),
                 new ChangeSchema(),
                 new ReplaceLog(),
                 new StoreGoesBack(),
