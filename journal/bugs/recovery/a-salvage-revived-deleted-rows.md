@@ -21,5 +21,7 @@ export can read what is left, and then fails. `backup export` of such a table wr
 names to `other`, none to `missing`, and names the lost file. A discard still refuses, since the table cannot be read.
 
 **A wrong first draft** refused before anything else. A store that had lost data files too could then be neither salvaged nor exported.
+The second forgot broken lanes of a row store in the same way, which the simulation found. It also showed the likeliest way to lose a dead file:
+restoring an older backup, whose file a later one has absorbed. That later file cannot stand in, since nothing proves that it has all of the lost one.
 
 **Tests.** Two in `EditorIT`.

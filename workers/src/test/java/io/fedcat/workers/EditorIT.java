@@ -38,7 +38,6 @@ import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOneTable;
-import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
@@ -202,9 +201,8 @@ class EditorIT extends OnOneTable {
                     .extracting(Finding::kind)
                     .contains(Finding.Kind.MISSING);
         }
-        TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
-        assertThatThrownBy(salvager::findLosses).hasMessageContaining("up to 2 deleted rows");
-        assertThatThrownBy(salvager::salvage).hasMessageContaining("up to 2 deleted rows");
+        assertThatThrownBy(() -> Exported.recovery(shipments).salvage(null))
+                .hasMessageContaining("up to 2 deleted rows");
         assertThat(shipments.table().edits()).isEqualTo(table.edits());
 
         Exported exported = Exported.of(shipments, dir);
@@ -229,7 +227,7 @@ class EditorIT extends OnOneTable {
             Files.delete(file);
         }
 
-        assertThatThrownBy(new TableSalvager(shipments.context("operator"), null)::salvage)
+        assertThatThrownBy(() -> Exported.recovery(shipments).salvage(null).run(false))
                 .hasMessageContaining("up to 1 deleted rows");
 
         assertThat(shipments.table().edits()).isEqualTo(edits);

@@ -37,6 +37,9 @@ public final class Salvage {
                 })
                 .filter(store -> !store.lanes().isEmpty())
                 .toList();
+        if (!isNeeded()) {
+            losses.requireDeadFiles();
+        }
     }
 
     /** Those that were looked at. */
@@ -67,6 +70,9 @@ public final class Salvage {
         }
         lines.addAll(lastWritesInDoubt());
         broken.stream().limit(1).forEach(store -> lines.addAll(store.salvager().movedRecords()));
+        if (!losses.deadFiles().isEmpty()) {
+            lines.add("giving that up only lets the table be exported, because " + losses.lostDeaths());
+        }
         return lines;
     }
 
@@ -102,6 +108,7 @@ public final class Salvage {
                     .forEach(lane ->
                             givenUp.merge(store.source(), store.salvager().salvage(lane, keepLastWrite), Long::sum));
         }
+        losses.requireDeadFiles();
         return givenUp;
     }
 }

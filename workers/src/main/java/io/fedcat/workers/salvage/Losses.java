@@ -104,20 +104,18 @@ public record Losses(
                             "lane %d of '%s' still has the positions %d to %d, but a collector has let them go. A salvage keeps them in the table"
                                     .formatted(range.lane(), log, range.from(), range.to())));
         }
-        if (!lines.isEmpty() && !deadFiles.isEmpty()) {
-            lines.add("giving that up only lets the table be exported, because " + lostDeaths());
-        }
         return lines;
     }
 
     /** A dead file may name any row, so without it none is known to be alive. It stays in the table, and fails every reader. */
-    void requireDeadFiles() {
+    public void requireDeadFiles() {
         if (!deadFiles.isEmpty()) {
             throw new MissingDataException(lostDeaths());
         }
     }
 
-    private String lostDeaths() {
+    /** For people, if there are {@link #deadFiles}. */
+    public String lostDeaths() {
         return ("a salvage cannot give up the lost dead file %s: up to %s deleted rows, or old versions of updated ones, would come"
                         + " back. Put it back from a copy. If there is none, ingest what you want into a new table, from:"
                         + " fedcat backup export %s DIR")

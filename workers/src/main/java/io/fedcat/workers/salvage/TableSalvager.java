@@ -49,9 +49,6 @@ public final class TableSalvager {
         // To a catalog that has gone back, a sound log looks trimmed.
         ConfirmedRows.requireShown(context, table);
         Losses losses = Losses.find(context, table, named);
-        if (losses.isEmpty()) {
-            losses.requireDeadFiles();
-        }
         losses.requireWholeLogs(context);
         return losses;
     }
@@ -86,7 +83,6 @@ public final class TableSalvager {
                     throw new CatalogException(refusal);
                 });
             }
-            losses.requireDeadFiles();
         }
     }
 

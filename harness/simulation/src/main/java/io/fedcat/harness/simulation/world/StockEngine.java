@@ -1,9 +1,5 @@
 package io.fedcat.harness.simulation.world;
 
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.InputFile;
-import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.exceptions.NotFoundException;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
@@ -28,12 +24,15 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
-import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
 
 /** Reads what a snapshot's manifests list, less its deletion vectors. It knows nothing of the cut's bounds or dead files. */
 public final class StockEngine {
     private final TableMetadata metadata;
-private final FileIO io = new LocalFiles();
+    private final FileIO io = new LocalFiles();
 
     private StockEngine(TableMetadata metadata) {
         this.metadata = metadata;
@@ -61,7 +60,7 @@ private final FileIO io = new LocalFiles();
             }
         } catch (IOException | NotFoundException | StoreException e) {
             seen.failed(new StoreException("could not read " + metadata.metadataFileLocation(), e));
-                }
+        }
         return seen;
     }
 
@@ -93,12 +92,22 @@ private final FileIO io = new LocalFiles();
         return vectors;
     }
 
-private static final class LocalFiles implements FileIO {
-private static final long serialVersionUID = 1;
+    private static final class LocalFiles implements FileIO {
+        private static final long serialVersionUID = 1;
 
-@Override public InputFile newInputFile(String path) { return org.apache.iceberg.Files.localInput(path); }
+        @Override
+        public InputFile newInputFile(String path) {
+            return org.apache.iceberg.Files.localInput(path);
+        }
 
-@Override public OutputFile newOutputFile(String path) { throw new UnsupportedOperationException(); }
+        @Override
+        public OutputFile newOutputFile(String path) {
+            throw new UnsupportedOperationException();
+        }
 
-@Override public void deleteFile(String path) { throw new UnsupportedOperationException(); }
-}}
+        @Override
+        public void deleteFile(String path) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
