@@ -941,7 +941,7 @@ components:
       description: "`write`: publish, correct, take rows in, or fold. `move`: seal and hand off. `edit`: edit rows; it is taken on the table's first own file store."
     ColumnType:
       type: string
-      pattern: '^(boolean|int|long|float|double|date|time|timestamp|timestamptz|string|uuid|binary|decimal\(\s*\d+\s*,\s*\d+\s*\))$'
+      pattern: '^(boolean|int|long|float|double|date|time|timestamp|timestamptz|string|uuid|binary|decimal\(\s*\d+\s*,\s*\d+\s*\)|(list|map|struct)\s*<.*>)$'
     Member:
       type: string
       pattern: '^[\w-]{1,63}@[\w.-]{1,253}:\d{1,5}:\d{1,5}$'
@@ -1000,6 +1000,7 @@ components:
         name: {$ref: "#/components/schemas/Identifier"}
         type: {$ref: "#/components/schemas/ColumnType"}
         key: {type: boolean, description: Key columns are never null and cannot be dropped.}
+        inner_ids: {type: array, items: {type: integer}, description: "The field ids of what lies in a nested type, each before those inside it."}
     Source:
       type: object
       required: [name, kind, location, field_offset, mapping, bounds]

@@ -4,6 +4,8 @@ import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.Sql;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.row.OriginColumns;
@@ -245,10 +247,14 @@ record Statement(
             }
         }
         return schema.columns().stream()
-                .map(column -> "CAST((%s) AS %s)"
-                        .formatted(
-                                set.containsKey(column) ? set.get(column) : otherwise.apply(column),
-                                Sql.type(column.type())))
+                .map(column -> cast(set.containsKey(column) ? set.get(column) : otherwise.apply(column), column.type()))
                 .toList();
+    }
+
+    /** DuckDB's cast would drop a misspelt field of a struct, so a nested value is left to be fitted as an ingest's is. */
+    private static String cast(String expression, ColumnType type) {
+        return type instanceof NestedType
+                ? "(%s)".formatted(expression)
+                : "CAST((%s) AS %s)".formatted(expression, Sql.type(type));
     }
 }

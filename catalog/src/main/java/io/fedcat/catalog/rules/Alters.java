@@ -6,10 +6,12 @@ import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -63,7 +65,7 @@ final class Alters {
                     : "";
             boolean besideAttached = table.sources().stream().anyMatch(Source::showsAttachedTable);
             mappings.values().forEach(mapping -> mapping.add(added, ending, besideAttached));
-            return "add " + added.name() + " " + added.type();
+            return "add %s %.200s".formatted(added.name(), added.type());
         }
         Column column = columns.get(edit.column());
         if (edit instanceof SchemaEdit.Rename rename) {
@@ -75,10 +77,18 @@ final class Alters {
             if (column.type().kind() == ColumnType.Kind.FLOAT) {
                 mappings.forEach(
                         (source, mapping) -> mapping.widenFloat(column, before.attachedAt(table.source(source))));
+            } else if (column.type().kind() == ColumnType.Kind.NESTED) {
+                mappings.values().forEach(mapping -> mapping.expose(column));
             }
-            return "widen " + column.name() + " to " + widen.type();
+            return "widen %s to %.200s".formatted(column.name(), widen.type());
         }
         if (edit instanceof SchemaEdit.Remap remap) {
+            if (column.type().kind() == ColumnType.Kind.NESTED
+                    && table.source(remap.source()).kind() == SourceKind.FILES) {
+                throw ErrorCode.BAD_MAPPING.exception(
+                        "expected a scalar column to remap in the files of '%s'; found '%s', whose inner fields no other field has",
+                        remap.source(), column.name());
+            }
             requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field(), draft.level());
             return "remap " + column.name() + " in " + remap.source();
         }

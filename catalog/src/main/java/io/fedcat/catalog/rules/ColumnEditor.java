@@ -5,8 +5,12 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.schema.ScalarType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A table's columns while they are being changed. An edit costs the same however many there are. */
@@ -16,6 +20,11 @@ final class ColumnEditor {
 
     private final ListEditor<Column> byId;
     private final List<Column> before;
+
+    /** The new nested columns. Their inner fields are numbered last, so that the columns' ids follow one another. */
+    private final Set<Integer> unnumbered = new TreeSet<>();
+
+    private boolean hasNewInnerFields;
     private int lastId;
 
     ColumnEditor(List<Column> columns, int lastId) {
@@ -37,10 +46,14 @@ final class ColumnEditor {
     }
 
     Column add(String name, ColumnType type, boolean key) {
+        ScalarType.require(type);
         requireFree(name);
         Limits.atMost("columns in the life of a table", lastId + 1L, MAX_IDS);
         Column column = new Column(++lastId, name, type, key);
         byId.put(column);
+        if (type instanceof NestedType) {
+            unnumbered.add(column.id());
+        }
         return column;
     }
 
@@ -51,6 +64,15 @@ final class ColumnEditor {
     }
 
     void widen(Column column, ColumnType type) {
+        if (column.type() instanceof NestedType nested) {
+            if (!nested.widensTo(type)) {
+                throw ErrorCode.NARROWING_TYPE.exception(
+                        "expected for '%s' its type, %.1000s, with more fields at the ends of its structs; found %.1000s",
+                        column.name(), nested, type);
+            }
+            byId.put(new Column(column.id(), column.name(), nested.widenedTo(type, this::nextInnerId), column.key()));
+            return;
+        }
         if (!column.type().widensTo(type)) {
             throw ErrorCode.NARROWING_TYPE.exception(
                     "expected a type wider than %s for '%s'; found %s. An int can become a long, a float a double,"
@@ -69,12 +91,36 @@ final class ColumnEditor {
     }
 
     List<Column> build() {
+        for (int id : unnumbered) {
+            byId.find(id)
+                    .ifPresent(added -> byId.put(
+                            new Column(id, added.name(), added.type().numbered(this::nextInnerId), added.key())));
+        }
+        unnumbered.clear();
         List<Column> columns = byId.build();
         if (columns.isEmpty()) {
             throw ErrorCode.BAD_SCHEMA.exception("expected a column to remain; found that all are dropped");
         }
         Limits.atMost("columns", columns.size(), Limits.COLUMNS_PER_TABLE);
+        if (hasNewInnerFields) {
+            Limits.atMost(
+                    "inner fields",
+                    columns.stream()
+                            .flatMap(column -> column.type().descendants())
+                            .count(),
+                    Limits.COLUMNS_PER_TABLE);
+        }
         return columns;
+    }
+
+    /** It uses up a column's id, so that none is given twice. */
+    private int nextInnerId() {
+        Limits.atMost(
+                "columns and inner fields in the life of a table",
+                lastId + 1L,
+                NestedType.LAST_ID - NestedType.FIRST_ID);
+        hasNewInnerFields = true;
+        return NestedType.FIRST_ID + ++lastId;
     }
 
     private void requireFree(String name) {

@@ -126,6 +126,11 @@ final class MappingEditor {
         byColumn.put(field.keptIn(version).withFloatBelow(floatBelow));
     }
 
+    /** Notes that a column has gained inner fields, which a copy made without them would lose. */
+    void expose(Column column) {
+        byColumn.put(byColumn.find(column.id()).orElseThrow().keptIn(version));
+    }
+
     void drop(Column column) {
         byColumn.remove(column.id());
         marks = marks.dropped(column.id());

@@ -13,8 +13,10 @@ import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,6 +71,9 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
 
     @Override
     public Integer call() throws IOException {
+        // DuckDB's driver gives a nested timestamp only as local time, which is exact in no zone that changes its
+        // clocks.
+        TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
         if (server == null || server.isBlank() || local || threads != null || memoryMib != null) {
             try (Stores stores = new Stores(personalStoreSettings())) {
                 SqlEngine engine = new SqlEngine(stores, options());

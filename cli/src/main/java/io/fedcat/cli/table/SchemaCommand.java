@@ -4,9 +4,11 @@ import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.Failures;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "schema", description = "Change a table's columns, in all its sources at once.")
 public final class SchemaCommand extends CatalogCommand {
     private static final String TYPES = "boolean, int, long, float, double, decimal(P,S), date, time, timestamp,"
-            + " timestamptz, string, uuid or binary.";
+            + " timestamptz, string, uuid, binary, list<T>, map<K, V> or struct<name: T, ...>.";
 
     @Command(description = "Show the columns, and the field that holds each in every source.")
     void show(@Parameters(paramLabel = "TABLE") TableName name) {
@@ -44,6 +46,29 @@ public final class SchemaCommand extends CatalogCommand {
             @Mixin NoticeOption notice) {
         alter(table, notice, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
         warn(table, altered -> MappingWarnings.ofName(altered, column));
+    }
+
+    @Command(name = "add-field", description = "Add a field to a struct inside a column.")
+    void addField(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(
+                            paramLabel = "COLUMN.FIELD",
+                            description = "Such as route.eta. Lists and maps on the way need no name.")
+                    String path,
+            @Parameters(paramLabel = "TYPE", description = TYPES) ColumnType type) {
+        List<String> names = List.of(path.split("\\.", -1));
+        if (names.size() < 2) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a column and a field, such as route.eta; found '%s'. For a column, use add-column", path);
+        }
+        alter(
+                table,
+                new NoticeOption(),
+                present -> new SchemaEdit.Widen(
+                        names.get(0),
+                        NestedType.withField(
+                                present.schema().column(names.get(0)).type(), names.subList(1, names.size()), type)),
+                "Added " + path);
     }
 
     @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")
@@ -93,9 +118,13 @@ public final class SchemaCommand extends CatalogCommand {
     }
 
     private void alter(TableName name, NoticeOption notice, SchemaEdit edit, String done) {
+        alter(name, notice, table -> edit, done);
+    }
+
+    private void alter(TableName name, NoticeOption notice, Function<Table, SchemaEdit> edit, String done) {
         Outcome.Saved<Receipt.Committed> saved =
                 saved(new TableEditor(catalog(), user(), personalStoreSettings(), notice)
-                        .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit))));
+                        .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit.apply(table)))));
         print(saved, done + " at version " + saved.receipt().version() + ".");
     }
 

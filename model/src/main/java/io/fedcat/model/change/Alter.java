@@ -35,8 +35,17 @@ public record Alter(
     @Override
     public FormatLevel level() {
         return edits.stream()
-                .map(edit ->
-                        edit instanceof SchemaEdit.Remap remap ? LogField.levelOf(remap.field()) : FormatLevel.OLDEST)
+                .map(Alter::levelOf)
                 .reduce(noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST, FormatLevel::max);
+    }
+
+    private static FormatLevel levelOf(SchemaEdit edit) {
+        if (edit instanceof SchemaEdit.Add add) {
+            return add.type().level();
+        }
+        if (edit instanceof SchemaEdit.Widen widen) {
+            return widen.type().level();
+        }
+        return edit instanceof SchemaEdit.Remap remap ? LogField.levelOf(remap.field()) : FormatLevel.OLDEST;
     }
 }

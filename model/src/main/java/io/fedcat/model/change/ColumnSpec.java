@@ -2,6 +2,7 @@ package io.fedcat.model.change;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 
@@ -10,5 +11,9 @@ public record ColumnSpec(
         String name, ColumnType type, @Omittable boolean key) {
     public ColumnSpec {
         Limits.identifier("a column name", name);
+        if (key && type.kind() == ColumnType.Kind.NESTED) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a key column of a scalar type; found that '%s' is a struct, a list or a map", name);
+        }
     }
 }

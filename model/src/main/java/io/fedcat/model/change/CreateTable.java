@@ -5,6 +5,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates a table. Its columns get the ids 1, 2, 3 and so on. */
 public record CreateTable(
@@ -19,6 +20,9 @@ public record CreateTable(
 
     @Override
     public FormatLevel level() {
-        return sources.stream().map(SourceSpec::level).reduce(FormatLevel.OLDEST, FormatLevel::max);
+        return Stream.concat(
+                        sources.stream().map(SourceSpec::level),
+                        columns.stream().map(column -> column.type().level()))
+                .reduce(FormatLevel.OLDEST, FormatLevel::max);
     }
 }

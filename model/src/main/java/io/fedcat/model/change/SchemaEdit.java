@@ -87,6 +87,8 @@ public sealed interface SchemaEdit {
      * Gives a column a wider type. No row changes its value: a float becomes the double that equals it exactly, also in
      * the records that a log has published so far. From float to double it exposes the column in every source, since a
      * copy made as floats would round the digits of later rows away.
+     *
+     * <p>A nested column can gain fields at the ends of its structs. That exposes it too, since a log's records may hold them already.
      */
     record Widen(String column, ColumnType type) implements SchemaEdit {
         public Widen {

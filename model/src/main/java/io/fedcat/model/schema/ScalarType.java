@@ -2,6 +2,7 @@ package io.fedcat.model.schema;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import io.fedcat.model.Limits;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.IntSupplier;
 
@@ -20,19 +21,13 @@ public sealed interface ScalarType extends ColumnType {
         throw TypeText.notAScalar(type.toString());
     }
 
-    Kind kind();
-
-    /** A decimal's digits, or else 0. */
-    default int precision() {
-        return 0;
+    @Override
+    default List<NestedType.Child> children() {
+        return List.of();
     }
 
-    /** A decimal's digits after the point, or else 0. */
-    default int scale() {
-        return 0;
-    }
-
-    /** Whether {@code wider} is another type that holds every value of this one. These are Iceberg's promotions. */
+    /** These are Iceberg's promotions. */
+    @Override
     default boolean widensTo(ColumnType wider) {
         return wider instanceof ScalarType other
                 && switch (kind()) {
@@ -40,7 +35,8 @@ public sealed interface ScalarType extends ColumnType {
                     case FLOAT -> other.kind() == Kind.DOUBLE;
                     case DECIMAL ->
                         other.kind() == Kind.DECIMAL && other.scale() == scale() && other.precision() > precision();
-                    case BOOLEAN, LONG, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY -> false;
+                    case BOOLEAN, LONG, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY, NESTED ->
+                        false;
                 };
     }
 
@@ -57,6 +53,9 @@ public sealed interface ScalarType extends ColumnType {
     /** Any scalar but a decimal. */
     record Plain(Kind kind) implements ScalarType {
         public Plain {
+            if (kind == Kind.NESTED) {
+                throw new IllegalArgumentException("expected the kind of a scalar; found " + kind);
+            }
             if (kind == Kind.DECIMAL) {
                 throw new IllegalArgumentException("expected a precision and a scale for a decimal; found none");
             }

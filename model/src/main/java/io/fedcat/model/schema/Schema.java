@@ -16,6 +16,10 @@ public record Schema(long id, List<Column> columns) {
         columns = PackedList.of(Column.PACKING, columns);
     }
 
+    public boolean hasNestedColumns() {
+        return PackedList.of(Column.PACKING, columns).hasAny(column -> column.type() instanceof NestedType);
+    }
+
     public Optional<Column> find(String name) {
         return columns.stream()
                 .filter(column -> column.name().equalsIgnoreCase(name))

@@ -4,7 +4,6 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.ColumnType.Kind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,7 +22,7 @@ final class TypeText {
     /** A name, with a decimal's parentheses if they follow. */
     private static final Pattern WORD = Pattern.compile("\\w+(\\([^)]*\\))?");
 
-    private static final Map<String, ScalarType> PLAIN = Arrays.stream(Kind.values())
+    private static final Map<String, ScalarType> PLAIN = Kind.scalars().stream()
             .filter(kind -> kind != Kind.DECIMAL)
             .map(ColumnType::of)
             .collect(Collectors.toUnmodifiableMap(ScalarType::toString, type -> type));

@@ -2,7 +2,6 @@ package io.fedcat.model.table;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -45,7 +44,8 @@ public record LogField(Part part, String path, Format format) {
         BIG_ENDIAN,
         JSON_TEXT;
 
-        boolean gives(ColumnType.Kind kind) {
+        /** In a nested column, it applies to each value of such a kind. */
+        public boolean gives(ColumnType.Kind kind) {
             return switch (this) {
                 case PLAIN -> true;
                 case EPOCH_DAYS, EPOCH_SECONDS, EPOCH_MILLIS, EPOCH_MICROS, EPOCH_NANOS -> isTemporal(kind);
@@ -88,13 +88,17 @@ public record LogField(Part part, String path, Format format) {
     }
 
     /** Why no record could give a column of this type a value, if that is so. */
-    public Optional<String> objection(ScalarType type) {
+    public Optional<String> objection(ColumnType type) {
         ColumnType.Kind kind = type.kind();
         if (MISSPELT.matcher(path).matches()) {
             return Optional.of("a path or one of %s, which one of %s may enclose"
                     .formatted(names(Part.values()), names(Format.values())));
         }
-        if (!format.gives(kind)) {
+        boolean givesInner = format != Format.JSON_TEXT
+                && format != Format.BIG_ENDIAN
+                && type.descendants()
+                        .anyMatch(inner -> format.gives(inner.type().kind()));
+        if (!format.gives(kind) && !givesInner) {
             return Optional.of("a format that gives a value of the type " + type);
         }
         boolean isSound = switch (part) {

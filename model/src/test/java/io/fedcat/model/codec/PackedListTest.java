@@ -21,7 +21,7 @@ class PackedListTest {
     @Property(tries = 30)
     void columnsSurviveEditsThatAreSentAsDeltas(@ForAll long seed) {
         Random random = new Random(seed);
-        List<ColumnType.Kind> kinds = List.of(ColumnType.Kind.values());
+        List<ColumnType.Kind> kinds = ColumnType.Kind.scalars();
         followEdits(random, Column.PACKING, () -> {
             ColumnType.Kind kind = kinds.get(random.nextInt(kinds.size()));
             ColumnType type =

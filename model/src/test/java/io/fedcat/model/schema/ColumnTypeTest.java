@@ -4,21 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnTypeTest {
-    private static final String NOT_A_SCALAR = "expected decimal(P,S) or one of [binary, boolean, date, double, float,"
-            + " int, long, string, time, timestamp, timestamptz, uuid]; found ";
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             TimestampTZ                              | timestamptz
@@ -57,6 +56,7 @@ class ColumnTypeTest {
             array<int>             | expected list, map or struct before '<'; found 'array'
             map<int>               | expected ',' at character 8
             map<list<int>, int>    | found 'list<int>'
+            map<float, int>        | found keys of the type float
             struct<>               | expected a field's name at character 8
             struct<a int>          | expected ':' at character 10
             struct<1a: int>        | found '1a'
@@ -77,15 +77,35 @@ class ColumnTypeTest {
     }
 
     @Test
-    void noColumnCanBeNested() {
-        byte[] request = "{\"name\": \"a\", \"type\": \"LIST<int>\"}".getBytes(UTF_8);
+    void aNestedColumnKeepsItsIdsInEveryEncodingAndWhenItGainsAField() {
+        AtomicInteger ids = new AtomicInteger(40);
+        NestedType type = (NestedType) ColumnType.parse("struct<a: list<struct<x: int>>, b: map<int, date>>")
+                .numbered(ids::incrementAndGet);
+        ColumnType wider = NestedType.withField(type, List.of("a", "y"), ColumnType.parse("list<int>"));
+        Column column = new Column(7, "c", type.widenedTo(wider, ids::incrementAndGet), false);
+        ByteWriter packed = new ByteWriter();
+        Column.PACKING.write(packed, column);
 
-        assertThatExceptionOfType(CatalogException.class)
-                .isThrownBy(() -> Json.read(request, ColumnSpec.class))
-                .withMessageEndingWith("at $.type: " + NOT_A_SCALAR + "'LIST<int>'");
-        assertThatExceptionOfType(CatalogException.class)
-                .isThrownBy(() -> new Column(1, "a", ColumnType.parse("list<int>"), false))
-                .withMessageEndingWith(NOT_A_SCALAR + "'list<int>'");
+        assertThat(type.widensTo(wider)).isTrue();
+        assertThat(column.type()).hasToString("struct<a: list<struct<x: int, y: list<int>>>, b: map<int, date>>");
+        assertThat(column.innerIds()).containsExactly(41, 43, 44, 47, 48, 42, 45, 46);
+        assertThat(Column.PACKING.read(new ByteReader(packed.toArray()))).isEqualTo(column);
+        assertThat(Json.read(Json.write(column), Column.class)).isEqualTo(column);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "struct<a: int>",
+                "struct<b: int, a: int>",
+                "struct<a: long, b: int>",
+                "struct<A: int, b: int>",
+                "map<int, int>",
+                "int"
+            })
+    void aStructCanOnlyGainFieldsAtItsEnd(String other) {
+        assertThat(ColumnType.parse("struct<a: int>").widensTo(ColumnType.parse(other)))
+                .isFalse();
     }
 
     /** These bytes are on disks and on the wire. */

@@ -1,6 +1,6 @@
 package io.fedcat.stores;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +30,9 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
      */
     public record Range(Object least, Object most) {
         /** Engines and file writers differ on where NaN and -0.0 go, and on whether bytes have a sign. */
-        public static boolean canRuleOut(ScalarType type) {
+        public static boolean canRuleOut(ColumnType type) {
             return switch (type.kind()) {
-                case FLOAT, DOUBLE, UUID, BINARY -> false;
+                case FLOAT, DOUBLE, UUID, BINARY, NESTED -> false;
                 case BOOLEAN, INT, LONG, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING -> true;
             };
         }

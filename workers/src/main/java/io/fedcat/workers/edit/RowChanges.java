@@ -3,7 +3,7 @@ package io.fedcat.workers.edit;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Batch;
@@ -45,7 +45,7 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
 
         private final Table read;
         private final long version;
-        private final List<ScalarType> types;
+        private final List<ColumnType> types;
         private final ColumnValues fitting;
         private final DeadSet.Builder killed = new DeadSet.Builder();
         private final List<Batch> added = new ArrayList<>();

@@ -3,6 +3,7 @@ package io.fedcat.workers.input;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
@@ -84,7 +85,11 @@ public final class ColumnValues {
         try {
             return value instanceof TypedValue typed
                     ? typed.fit(column.type())
-                    : Values.fit(Spellings.usual(value, column.type()), column.type());
+                    : NestedValues.fit(
+                            value,
+                            column.type(),
+                            NestedValues.OtherFields.REFUSED,
+                            (scalar, type) -> Values.fit(Spellings.usual(scalar, type), type));
         } catch (IllegalArgumentException e) {
             throw ErrorCode.MALFORMED.exception(
                     "in column '%s', %s%s",

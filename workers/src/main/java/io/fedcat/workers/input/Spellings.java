@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +19,7 @@ final class Spellings {
     private Spellings() {}
 
     /** The value in the form that {@link io.fedcat.stores.row.Values#fit} takes, or as it is. */
-    static Object usual(Object value, ScalarType type) {
+    static Object usual(Object value, ColumnType type) {
         if (!(value instanceof String text)) {
             boolean isJson = value instanceof Map || value instanceof List;
             return isJson && type.kind() == ColumnType.Kind.STRING ? json(value) : value;
@@ -35,7 +34,7 @@ final class Spellings {
     }
 
     /** How to write a value of a type whose text has other usual forms, which may have two meanings. It is empty for any other. */
-    static String advice(ScalarType type) {
+    static String advice(ColumnType type) {
         return switch (type.kind()) {
             case INT, LONG, FLOAT, DOUBLE, DECIMAL ->
                 ". Write numbers without units or separators of thousands, and with a decimal point";

@@ -1,8 +1,8 @@
 package io.fedcat.workers.input;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -13,7 +13,11 @@ import java.time.ZoneOffset;
  */
 public record TypedValue(Object value) {
     /** @throws IllegalArgumentException if the type has no such value */
-    public Object fit(ScalarType type) {
+    public Object fit(ColumnType type) {
+        if (type.kind() == ColumnType.Kind.NESTED) {
+            return NestedValues.fit(
+                    value, type, NestedValues.OtherFields.REFUSED, (scalar, own) -> new TypedValue(scalar).fit(own));
+        }
         if (value instanceof ParquetFiles.Int96 time) {
             return Values.fit(
                     type.kind() == ColumnType.Kind.TIMESTAMP

@@ -2,7 +2,6 @@ package io.fedcat.workers.recovery;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.row.Row;
@@ -30,7 +29,7 @@ import java.util.stream.IntStream;
  * ids and fields of lost columns to new ones, so a field stands for a column only if the row's writer had that very column.
  */
 final class ExportColumns {
-    private static final ScalarType STRING = ColumnType.of(ColumnType.Kind.STRING);
+    private static final ColumnType STRING = ColumnType.of(ColumnType.Kind.STRING);
     private static final int MOST_DIGITS = 38;
     private static final Map<Class<?>, ColumnType.Kind> KINDS = Map.ofEntries(
             Map.entry(Boolean.class, ColumnType.Kind.BOOLEAN),
@@ -52,7 +51,7 @@ final class ExportColumns {
 
     private long oldest = Long.MAX_VALUE;
     private final List<String> names = new ArrayList<>();
-    private final List<ScalarType> types = new ArrayList<>();
+    private final List<ColumnType> types = new ArrayList<>();
     private final Map<String, Integer> byName = new HashMap<>();
 
     /**
@@ -137,7 +136,7 @@ final class ExportColumns {
         return place == null ? add(name, typeOf(value)) : place;
     }
 
-    private int add(String name, ScalarType type) {
+    private int add(String name, ColumnType type) {
         byName.put(name.toLowerCase(Locale.ROOT), names.size());
         names.add(name);
         types.add(type);
@@ -149,7 +148,7 @@ final class ExportColumns {
         try {
             return textOf(new TypedValue(value).fit(types.get(place)));
         } catch (IllegalArgumentException misfit) {
-            ScalarType wider = typeOf(value);
+            ColumnType wider = typeOf(value);
             types.set(place, types.get(place).widensTo(wider) ? wider : STRING);
             return textOf(value);
         }
@@ -160,7 +159,7 @@ final class ExportColumns {
         return Values.text(value instanceof Float narrow ? Double.valueOf(narrow.doubleValue()) : value);
     }
 
-    private static ScalarType typeOf(Object value) {
+    private static ColumnType typeOf(Object value) {
         if (value instanceof BigDecimal decimal) {
             return ColumnType.decimal(MOST_DIGITS, decimal.scale());
         }

@@ -15,6 +15,7 @@ import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Stamp;
+import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.InputFormat;
 import io.fedcat.workers.origin.FittingRows;
 import java.math.BigDecimal;
@@ -91,7 +92,7 @@ record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> f
         if (isWider) {
             return ((Number) json).doubleValue();
         }
-        return json instanceof Boolean ? json : json.toString();
+        return json instanceof Boolean ? json : Values.text(json);
     }
 
     /**

@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
+import io.fedcat.stores.row.DuckDbText;
 import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
@@ -37,7 +38,7 @@ final class BatchVectors {
 
     private BatchVectors() {}
 
-    static DuckDBLogicalType typeOf(ScalarType type) throws SQLException {
+    static DuckDBLogicalType typeOf(ColumnType type) throws SQLException {
         return switch (type.kind()) {
             case BOOLEAN -> DuckDBLogicalType.of(DuckDBColumnType.BOOLEAN);
             case INT -> DuckDBLogicalType.of(DuckDBColumnType.INTEGER);
@@ -47,7 +48,7 @@ final class BatchVectors {
             case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
             case DATE -> DuckDBLogicalType.of(DuckDBColumnType.DATE);
 
-            case STRING, TIME, UUID, BINARY -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
+            case STRING, TIME, UUID, BINARY, NESTED -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
         };
     }
 
@@ -58,11 +59,12 @@ final class BatchVectors {
             case BINARY -> "from_base64(" + name + ")";
             case TIMESTAMP -> "make_timestamp(" + name + ")";
             case TIMESTAMPTZ -> "make_timestamptz(" + name + ")";
+            case NESTED -> DuckDbText.fromText(name, column.type());
             default -> name;
         };
     }
 
-    static Writer writerOf(ScalarType type) {
+    static Writer writerOf(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> each((from, row, to, at) -> to.setBoolean(at, ((NumberColumn) from).bits(row) != 0));
             case INT -> each((from, row, to, at) -> to.setInt(at, (int) ((NumberColumn) from).bits(row)));
@@ -74,6 +76,9 @@ final class BatchVectors {
             case DECIMAL -> each((from, row, to, at) -> to.setBigDecimal(at, (BigDecimal) from.get(row)));
             case DATE -> each((from, row, to, at) -> to.setDate(at, (LocalDate) from.get(row)));
             case STRING -> texts((from, row) -> ((BytesColumn) from).copyOf(row));
+            case NESTED ->
+                texts((from, row) ->
+                        DuckDbText.text(requireNonNull(from.get(row)), type).getBytes(UTF_8));
             case TIME, UUID, BINARY ->
                 texts((from, row) -> Values.text(requireNonNull(from.get(row))).getBytes(UTF_8));
         };

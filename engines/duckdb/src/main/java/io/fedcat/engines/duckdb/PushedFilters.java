@@ -5,7 +5,6 @@ import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.Filter.Operator;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Table;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -69,7 +68,7 @@ final class PushedFilters {
     }
 
     /** Null for a constant that we do not translate. */
-    private static @Nullable Object valueOf(JsonNode value, ScalarType type) {
+    private static @Nullable Object valueOf(JsonNode value, ColumnType type) {
         if (!value.isIntegralNumber()) {
             return type.kind() == ColumnType.Kind.STRING ? value.textValue() : null;
         }
@@ -81,7 +80,7 @@ final class PushedFilters {
             case DATE -> LocalDate.ofEpochDay(number);
             case TIMESTAMP -> LocalDateTime.ofInstant(Instant.EPOCH.plus(number, ChronoUnit.MICROS), ZoneOffset.UTC);
             case TIMESTAMPTZ -> Instant.EPOCH.plus(number, ChronoUnit.MICROS);
-            case BOOLEAN, FLOAT, DOUBLE, TIME, STRING, UUID, BINARY -> null;
+            case BOOLEAN, FLOAT, DOUBLE, TIME, STRING, UUID, BINARY, NESTED -> null;
         };
     }
 }

@@ -1,8 +1,8 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
-import java.util.UUID;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.DuckDbText;
 
 /** How DuckDB spells the model's names, strings and types. */
 public final class Sql {
@@ -16,14 +16,8 @@ public final class Sql {
         return "'" + text.replace("'", "''") + "'";
     }
 
-    public static String type(ScalarType type) {
-        return switch (type.kind()) {
-            case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID -> type.toString();
-            case INT -> "integer";
-            case LONG -> "bigint";
-            case STRING -> "varchar";
-            case BINARY -> "blob";
-        };
+    public static String type(ColumnType type) {
+        return DuckDbText.type(type);
     }
 
     /** An item of a select list that has the name and type of {@code column}. */

@@ -266,6 +266,7 @@ class CacheModelIT {
                 values.put(
                         column.name(),
                         switch (column.type().kind()) {
+                            case NESTED -> throw new AssertionError("expected a scalar");
                             case INT -> random.nextInt();
                             case LONG -> random.nextLong();
                             case FLOAT -> random.nextFloat();

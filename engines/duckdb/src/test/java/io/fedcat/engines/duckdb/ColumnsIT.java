@@ -47,7 +47,7 @@ class ColumnsIT {
                         .toArray(String[]::new));
         List<List<@Nullable Object>> written =
                 EveryType.rows().stream().map(Row::values).toList();
-        assertThat(columns).extracting(column -> column.type().kind()).contains(ColumnType.Kind.values());
+        assertThat(columns).extracting(column -> column.type().kind()).containsAll(ColumnType.Kind.scalars());
         String all = "FROM t.types ORDER BY id";
 
         table.put(LOG, written.stream().map(values -> byName(columns, values)).toList());

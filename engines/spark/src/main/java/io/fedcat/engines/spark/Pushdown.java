@@ -77,7 +77,8 @@ final class Pushdown implements SupportsPushDownRequiredColumns, SupportsPushDow
     }
 
     private Filter compare(Expression left, Operator operator, Expression right) {
-        if (!(left instanceof NamedReference name && right instanceof Literal<?> constant)) {
+        if (!(left instanceof NamedReference name && right instanceof Literal<?> constant)
+                || name.fieldNames().length > 1) {
             return Filter.ANY_ROW;
         }
         Column column = scan.table().schema().column(name.fieldNames()[0]);

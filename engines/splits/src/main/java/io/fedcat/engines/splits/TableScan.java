@@ -3,6 +3,7 @@ package io.fedcat.engines.splits;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -167,9 +168,13 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
                 : OptionalLong.empty();
     }
 
-    /** That file with its mask, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. */
+    /**
+     * That file with its mask, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. It is empty
+     * for nested columns, which a plugin reads through {@link #batches}, all in the file's first slice.
+     */
     public Optional<MaskedFile> wholeFileOf(Stores stores, Split split) {
         return fileToMask(split)
+                .filter(file -> columns.stream().noneMatch(column -> column.type() instanceof NestedType))
                 .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)))
                 .flatMap(file -> maskIfKnown(stores, split).map(dead -> new MaskedFile(file, dead)));
     }

@@ -1,7 +1,7 @@
 package io.fedcat.stores.attach;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -36,10 +36,10 @@ public record ExistingTable(
             int id,
             String name,
             String typeName,
-            @Nullable ScalarType type,
+            @Nullable ColumnType type,
             boolean inEveryFile,
             @Nullable String misfit) {
-        boolean fits(ScalarType column) {
+        boolean fits(ColumnType column) {
             return type != null && (type.equals(column) || type.widensTo(column));
         }
     }

@@ -3,7 +3,7 @@ package io.fedcat.stores.cache;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -71,7 +71,7 @@ final class CacheCodec {
                 readMap(
                         in,
                         same -> new ChunkSchema.Mapped(
-                                ScalarType.parse(same.text()), same.text(), same.number(), same.text())));
+                                ColumnType.parse(same.text()), same.text(), same.number(), same.text())));
     }
 
     static void writeFile(ByteWriter out, CachedFile file) {

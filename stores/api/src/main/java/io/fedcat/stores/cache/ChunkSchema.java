@@ -1,7 +1,7 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -27,9 +27,14 @@ record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapp
      * @param since the id of the schema that set that field
      * @param fileField the column's field id in the cached file
      */
-    record Mapped(ScalarType type, String field, long since, String fileField) {
+    record Mapped(ColumnType type, String field, long since, String fileField) {
+        Mapped {
+            // An index keeps a type's text, which has no ids.
+            type = type.numbered(() -> 0);
+        }
+
         boolean readsTheSameAs(Mapped now) {
-            // A float that is widened is a new field, so its `since` differs.
+            // A float or a struct that is widened is a new field, so its `since` differs.
             return field.equals(now.field)
                     && since == now.since
                     && fileField.equals(now.fileField)

@@ -3,7 +3,6 @@ package io.fedcat.stores.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -140,7 +139,7 @@ public final class Batch {
     }
 
     /** A number for each row, as a column of ints or longs. */
-    public BatchColumn columnOf(ScalarType type, IntToLongFunction ofRow) {
+    public BatchColumn columnOf(ColumnType type, IntToLongFunction ofRow) {
         NumberColumn column = new NumberColumn(type, size);
         for (int row = 0; row < size; row++) {
             column.setBits(row, ofRow.applyAsLong(row));
@@ -160,7 +159,7 @@ public final class Batch {
         private long bytes;
         private long bytesRead;
 
-        private Builder(int capacity, List<ScalarType> types, long mostBytes) {
+        private Builder(int capacity, List<ColumnType> types, long mostBytes) {
             this.columns = new BatchColumn[types.size()];
             Arrays.setAll(columns, i -> BatchColumn.of(types.get(i), capacity));
             this.originSources = new String[capacity];
@@ -171,7 +170,7 @@ public final class Batch {
         }
 
         /** For at least one row, however long. It is full with the row that passes either limit. */
-        public static Builder of(List<ScalarType> types, long mostRows, long mostBytes) {
+        public static Builder of(List<ColumnType> types, long mostRows, long mostBytes) {
             long fitting = mostBytes / (BYTES_PER_ROW + (long) BYTES_PER_VALUE * types.size());
             return new Builder((int) Math.max(1, Math.min(MAX_ROWS, Math.min(mostRows, fitting))), types, mostBytes);
         }

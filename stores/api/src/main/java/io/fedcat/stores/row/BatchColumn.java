@@ -1,38 +1,42 @@
 package io.fedcat.stores.row;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One column of a {@link Batch}. Whoever fills it sets its rows in order, and may set the last one again, so a record
  * that fails halfway leaves nothing to undo. It does not change once its batch is built.
  */
-public abstract sealed class BatchColumn permits NumberColumn, BytesColumn {
+public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, NestedColumn {
     /** A decimal of up to this many digits fits a long. */
     public static final int MAX_SHORT_DECIMAL = 18;
 
-    final ScalarType type;
+    final ColumnType type;
     final boolean[] nulls;
 
-    BatchColumn(ScalarType type, int capacity) {
+    BatchColumn(ColumnType type, int capacity) {
         this.type = type;
         this.nulls = new boolean[capacity];
     }
 
-    static BatchColumn of(ScalarType type, int capacity) {
+    static BatchColumn of(ColumnType type, int capacity) {
+        if (type instanceof NestedType nested) {
+            return new NestedColumn(nested, capacity);
+        }
         return holdsNumbers(type) ? new NumberColumn(type, capacity) : new BytesColumn(type, capacity);
     }
 
-    /** Whether a column of this type is a {@link NumberColumn}, and not a {@link BytesColumn}. */
-    public static boolean holdsNumbers(ScalarType type) {
+    /** Whether a column of this type is a {@link NumberColumn}. */
+    public static boolean holdsNumbers(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
             case DECIMAL -> type.precision() <= MAX_SHORT_DECIMAL;
-            case STRING, UUID, BINARY -> false;
+            case STRING, UUID, BINARY, NESTED -> false;
         };
     }
 
-    public static BatchColumn ofNulls(ScalarType type, int rows) {
+    public static BatchColumn ofNulls(ColumnType type, int rows) {
         BatchColumn column = of(type, rows);
         for (int row = 0; row < rows; row++) {
             column.setNull(row);
@@ -40,7 +44,7 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn {
         return column;
     }
 
-    public final ScalarType type() {
+    public final ColumnType type() {
         return type;
     }
 
@@ -75,4 +79,13 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn {
     abstract int lengthAt(int row);
 
     abstract long heapBytes();
+
+    /** The first rows in a column with more room. This one must not be used again. */
+    BatchColumn grown(int rows, int capacity) {
+        BatchColumn larger = of(type, capacity);
+        for (int row = 0; row < rows; row++) {
+            larger.copy(row, this, row);
+        }
+        return larger;
+    }
 }

@@ -1,6 +1,6 @@
 package io.fedcat.stores.row;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -101,7 +101,7 @@ public interface BatchReader extends Reader<Batch> {
     }
 
     /** @param mostRows how many the filler has at most, so that a short range gets a small batch */
-    static BatchReader of(List<ScalarType> types, long mostRows, Filler filler) {
+    static BatchReader of(List<ColumnType> types, long mostRows, Filler filler) {
         return new FilledBatches(types, mostRows, filler);
     }
 
@@ -110,7 +110,7 @@ public interface BatchReader extends Reader<Batch> {
         return of(columns.types(), rows);
     }
 
-    static BatchReader of(List<ScalarType> types, RowReader rows) {
+    static BatchReader of(List<ColumnType> types, RowReader rows) {
         return of(types, Long.MAX_VALUE, new Filler() {
             private @Nullable Row row;
 

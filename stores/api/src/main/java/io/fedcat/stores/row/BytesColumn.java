@@ -3,7 +3,7 @@ package io.fedcat.stores.row;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -36,7 +36,7 @@ public final class BytesColumn extends BatchColumn {
 
     private byte[] data = NONE;
 
-    BytesColumn(ScalarType type, int capacity) {
+    BytesColumn(ColumnType type, int capacity) {
         super(type, capacity);
         this.offsets = new int[capacity + 1];
     }
@@ -112,7 +112,7 @@ public final class BytesColumn extends BatchColumn {
                 yield new UUID(halves.getLong(), halves.getLong());
             }
             case DECIMAL -> new BigDecimal(new BigInteger(data, offsets[row], FIXED_LENGTH), type.scale());
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> throw notBytes();
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, NESTED -> throw notBytes();
         };
     }
 
@@ -127,7 +127,7 @@ public final class BytesColumn extends BatchColumn {
                         ((BigDecimal) value).setScale(type.scale()).unscaledValue();
                 yield halves(unscaled.shiftRight(Long.SIZE).longValueExact(), unscaled.longValue());
             }
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> throw notBytes();
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, NESTED -> throw notBytes();
         };
         int start = reserve(row, bytes.remaining());
         bytes.get(bytes.position(), data, start, bytes.remaining());

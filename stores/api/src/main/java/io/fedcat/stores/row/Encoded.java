@@ -3,7 +3,6 @@ package io.fedcat.stores.row;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField.Format;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -28,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 public record Encoded(Object value, Format format) {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,30}(\\.\\d{1,30})?([eE][+-]?\\d{1,2})?");
-    private static final ScalarType BINARY = ColumnType.of(ColumnType.Kind.BINARY);
-    private static final ScalarType TIMESTAMP = ColumnType.of(ColumnType.Kind.TIMESTAMP);
+    private static final ColumnType BINARY = ColumnType.of(ColumnType.Kind.BINARY);
+    private static final ColumnType TIMESTAMP = ColumnType.of(ColumnType.Kind.TIMESTAMP);
 
     /** A key's or a header's bytes, which are text unless the format or the column says otherwise. */
     @SuppressWarnings("ArrayRecordComponent") // Nothing changes or compares them.
@@ -47,11 +46,14 @@ public record Encoded(Object value, Format format) {
      *
      * @throws IllegalArgumentException if it is not of the format
      */
-    Object decode(ScalarType type) {
+    Object decode(ColumnType type) {
         if (value instanceof Bytes raw && (format == Format.BIG_ENDIAN || type.kind() == ColumnType.Kind.BINARY)) {
             return format == Format.BIG_ENDIAN ? bigEndian(raw.bytes()) : raw.bytes();
         }
         Object found = value instanceof Bytes raw ? text(raw.bytes()) : value;
+        if (type.kind() == ColumnType.Kind.NESTED) {
+            return NestedValues.fit(found, type, NestedValues.OtherFields.IGNORED, this::decodeInner);
+        }
         try {
             return switch (format) {
                 case PLAIN, BIG_ENDIAN, JSON_TEXT -> found;
@@ -71,7 +73,11 @@ public record Encoded(Object value, Format format) {
         }
     }
 
-    private static Object sinceEpoch(Object found, long times, long divisor, ScalarType type) {
+    private Object decodeInner(Object scalar, ColumnType type) {
+        return Values.fitStored(format.gives(type.kind()) ? new Encoded(scalar, format).decode(type) : scalar, type);
+    }
+
+    private static Object sinceEpoch(Object found, long times, long divisor, ColumnType type) {
         if (found instanceof Long || found instanceof Integer) {
             return at(Math.floorDiv(Math.multiplyExact(((Number) found).longValue(), times), divisor), type);
         }
@@ -85,7 +91,7 @@ public record Encoded(Object value, Format format) {
         return at(micros.longValueExact(), type);
     }
 
-    private static Object at(long micros, ScalarType type) {
+    private static Object at(long micros, ColumnType type) {
         if (type.kind() == ColumnType.Kind.TIME) {
             return LocalTime.ofNanoOfDay(Math.multiplyExact(micros, 1000));
         }
@@ -109,7 +115,7 @@ public record Encoded(Object value, Format format) {
     }
 
     /** Debezium gives a number of no fixed scale as an object of two fields. */
-    private static Object decimal(Object found, ScalarType type) {
+    private static Object decimal(Object found, ColumnType type) {
         if (found instanceof Map<?, ?> parts
                 && parts.get("scale") instanceof Integer scale
                 && parts.get("value") != null) {

@@ -1,6 +1,6 @@
 package io.fedcat.stores.row;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class FilledBatches implements BatchReader {
     private static final long FIRST_BYTES = 64 << 10;
 
-    private final List<ScalarType> types;
+    private final List<ColumnType> types;
     private final Filler filler;
     private long rowsLeft;
     private long mostBytes = Math.min(FIRST_BYTES, BatchMemory.BATCH_BYTES);
@@ -20,7 +20,7 @@ final class FilledBatches implements BatchReader {
     /** What ended the last batch. It waits for the next call, since the rows before it are sound. */
     private @Nullable RuntimeException failure;
 
-    FilledBatches(List<ScalarType> types, long mostRows, Filler filler) {
+    FilledBatches(List<ColumnType> types, long mostRows, Filler filler) {
         this.types = types;
         this.rowsLeft = mostRows;
         this.filler = filler;

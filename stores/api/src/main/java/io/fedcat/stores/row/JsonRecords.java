@@ -16,7 +16,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
@@ -37,7 +36,7 @@ public final class JsonRecords {
     /** A record is checked in pieces, since it may be far longer than the columns that are read of it. */
     private static final int CHECKED_AT_ONCE = 1 << 16;
 
-    private static final JsonFactory JSON = JsonFactory.builder()
+    static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(RowLength.MAX_READ)
                     .build())
@@ -183,7 +182,8 @@ public final class JsonRecords {
             if (format == Format.DEBEZIUM_DECIMAL && count <= BytesColumn.MAX_SHORTCUT) {
                 return new Encoded(TREES.readValue(bytes, offset + start, count, Object.class), format);
             }
-            if (projection.types().get(column).kind() != ColumnType.Kind.STRING) {
+            ColumnType.Kind kind = projection.types().get(column).kind();
+            if (kind != ColumnType.Kind.STRING && kind != ColumnType.Kind.NESTED) {
                 return Special.NESTED;
             }
             length += count;
@@ -289,7 +289,7 @@ public final class JsonRecords {
                 Object value = values.get(i);
                 if (value != null) {
                     json.writeFieldName(projection.fields().get(i).name());
-                    write(json, value);
+                    NestedJson.write(json, value);
                 } else if (!projection.logFields().get(i).isPath()) {
                     // Otherwise it would be read from what its name says, which may be another column's key.
                     json.writeNullField(projection.fields().get(i).name());
@@ -342,7 +342,7 @@ public final class JsonRecords {
     }
 
     /** The token as {@link Projection#fit} takes it. */
-    private static Object stored(JsonParser json, ScalarType type) throws IOException {
+    private static Object stored(JsonParser json, ColumnType type) throws IOException {
         return switch (json.currentToken()) {
             case VALUE_NULL -> Special.NULL;
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
@@ -351,20 +351,10 @@ public final class JsonRecords {
                 switch (type.kind()) {
                     // From the digits themselves, so that nothing is rounded twice.
                     case FLOAT, DOUBLE, DECIMAL -> json.getText();
-                    case BOOLEAN, INT, LONG, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY ->
+                    case BOOLEAN, INT, LONG, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY, NESTED ->
                         json.getNumberValue();
                 };
             default -> Special.NESTED;
         };
-    }
-
-    private static void write(JsonGenerator json, Object value) throws IOException {
-        if (value instanceof Boolean flag) {
-            json.writeBoolean(flag);
-        } else if (value instanceof Number number && Double.isFinite(number.doubleValue())) {
-            json.writeNumber(number.toString());
-        } else {
-            json.writeString(Values.text(value));
-        }
     }
 }

@@ -38,7 +38,7 @@ enum JsonShortcut {
             case STRING -> STRING;
             case TIMESTAMP -> TIMESTAMP;
             case TIMESTAMPTZ -> TIMESTAMPTZ;
-            case FLOAT, DECIMAL, DATE, TIME, UUID, BINARY -> NONE;
+            case FLOAT, DECIMAL, DATE, TIME, UUID, BINARY, NESTED -> NONE;
         };
     }
 

@@ -1,6 +1,6 @@
 package io.fedcat.stores.row;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -30,13 +30,13 @@ public final class NumberColumn extends BatchColumn {
 
     private final long[] bits;
 
-    NumberColumn(ScalarType type, int capacity) {
+    NumberColumn(ColumnType type, int capacity) {
         super(type, capacity);
         this.bits = new long[capacity];
     }
 
     /** A view of numbers of which none is null. */
-    NumberColumn(ScalarType type, long[] bits) {
+    NumberColumn(ColumnType type, long[] bits) {
         super(type, bits.length);
         this.bits = bits;
     }
@@ -96,7 +96,7 @@ public final class NumberColumn extends BatchColumn {
             case TIME -> LocalTime.ofNanoOfDay(value * NANOS_PER_MICRO);
             case TIMESTAMP -> LocalDateTime.ofEpochSecond(secondsOf(value), nanosOf(value), ZoneOffset.UTC);
             case TIMESTAMPTZ -> Instant.ofEpochSecond(secondsOf(value), nanosOf(value));
-            case STRING, UUID, BINARY -> throw notANumber();
+            case STRING, UUID, BINARY, NESTED -> throw notANumber();
         };
     }
 
@@ -133,7 +133,7 @@ public final class NumberColumn extends BatchColumn {
             case TIME -> ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
             case TIMESTAMP -> microsOf(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
             case TIMESTAMPTZ -> microsOf((Instant) value);
-            case STRING, UUID, BINARY -> throw notANumber();
+            case STRING, UUID, BINARY, NESTED -> throw notANumber();
         };
     }
 

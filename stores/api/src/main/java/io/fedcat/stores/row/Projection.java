@@ -2,7 +2,6 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MarkChain;
@@ -24,7 +23,7 @@ public final class Projection {
     /** No column has the id 0. */
     static final Field WHOLE_RECORD = new Field(0, "fedcat:record", 0, true);
 
-    private static final ScalarType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
+    private static final ColumnType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
 
     private static final int NO_SUCH_ORIGIN = 100;
 
@@ -41,7 +40,7 @@ public final class Projection {
     private final List<Field> fields;
     private final List<LogField> logFields;
     private final FirstPositions firstPositions;
-    private final List<ScalarType> types;
+    private final List<ColumnType> types;
 
     /** Threads may race to set it, since any of their immutable values will do. */
     private @Nullable JsonRecords json;
@@ -147,7 +146,7 @@ public final class Projection {
         return columns;
     }
 
-    public List<ScalarType> types() {
+    public List<ColumnType> types() {
         return types;
     }
 
@@ -226,6 +225,8 @@ public final class Projection {
                 } else {
                     values[i] = plain == null ? null : Values.fitStored(plain, column.type());
                 }
+            } catch (NestedValues.TooLongException e) {
+                throw tooLong(lane, position);
             } catch (IllegalArgumentException e) {
                 throw misfit(
                         lane,
@@ -276,7 +277,7 @@ public final class Projection {
     }
 
     /** A number that is too large for a float was never readable as a float, so it keeps all its digits. */
-    private static Object widenedFloat(Object stored, ScalarType wider) {
+    private static Object widenedFloat(Object stored, ColumnType wider) {
         try {
             return ((Float) Values.fit(stored, FLOAT)).doubleValue();
         } catch (IllegalArgumentException notAFloat) {

@@ -3,7 +3,10 @@ package io.fedcat.stores.row;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +29,22 @@ public final class RowLength {
                     MAX_WRITTEN + MAX_OTHER_TEXT * Limits.COLUMNS_PER_TABLE,
                     Runtime.getRuntime().maxMemory() / HEAP_PER_CHARACTER));
 
+    /** What each value inside a nested one counts beside its own characters, also a null. */
+    static final int PER_INNER_VALUE = 4;
+
     private RowLength() {}
 
     /** @throws io.fedcat.model.error.CatalogException {@code too_large} if some reader would not take the row */
     public static void requireWritable(List<?> values) {
         long length = of(values);
+        if (length > MAX_WRITTEN / MAX_OTHER_TEXT) {
+            // A log's reader counts a nested value's JSON, which has its numbers too.
+            length = values.stream()
+                    .mapToLong(value -> value instanceof Map || value instanceof List
+                            ? Math.max(ofValue(value), Values.text(value).getBytes(StandardCharsets.UTF_8).length)
+                            : ofValue(value))
+                    .sum();
+        }
         if (length > MAX_WRITTEN) {
             throw ErrorCode.TOO_LARGE.exception(
                     "expected a row whose strings and binary values have at most %d characters together, which is 15 MB of binary; found %d",
@@ -52,6 +66,17 @@ public final class RowLength {
         }
         if (value instanceof ByteBuffer binary) {
             return inBase64(binary.remaining());
+        }
+        if (value == null || value instanceof Number) {
+            return 0;
+        }
+        if (value instanceof Map<?, ?> entries) {
+            return ofValue(entries.keySet()) + ofValue(entries.values());
+        }
+        if (value instanceof Collection<?> elements) {
+            return elements.stream()
+                    .mapToLong(element -> PER_INNER_VALUE + ofValue(element))
+                    .sum();
         }
         return value instanceof byte[] binary ? inBase64(binary.length) : 0;
     }

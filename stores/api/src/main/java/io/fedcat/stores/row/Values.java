@@ -2,7 +2,7 @@ package io.fedcat.stores.row;
 
 import com.ethlo.time.DateTime;
 import com.ethlo.time.ITU;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -19,6 +19,8 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -40,6 +42,9 @@ import java.util.regex.Pattern;
  * string        String                                        no unpaired surrogates
  * uuid          UUID            123e4567-e89b-12d3-a456-426614174000
  * binary        ByteBuffer      3q2+7w==                      read it through {@link #bytes}
+ * list          List            [1,null]
+ * struct        Map             {"a":1,"b":null}              every field by its name, in the type's order
+ * map           Map             {"2027-01-04":1}              in the order of its entries; no key is null
  * </pre>
  *
  * The limits are those that every store and engine can keep, so a value is the same wherever its row is.
@@ -68,7 +73,10 @@ public final class Values {
      *
      * @throws IllegalArgumentException if there is none
      */
-    public static Object fit(Object value, ScalarType type) {
+    public static Object fit(Object value, ColumnType type) {
+        if (type.kind() == ColumnType.Kind.NESTED) {
+            return NestedValues.fit(value, type, NestedValues.OtherFields.REFUSED, Values::fit);
+        }
         Object exact = fitExactly(value, type);
         if (exact instanceof Temporal time && nanosBeyondMicros(time) != 0) {
             throw new IllegalArgumentException(
@@ -81,7 +89,14 @@ public final class Values {
      * As {@link #fit}, for a value that a store already holds. A time is cut to microseconds instead of refused: most
      * producers' clocks give nanoseconds, a log's record cannot be changed, and no wider type could make it readable.
      */
-    static Object fitStored(Object value, ScalarType type) {
+    public static Object fitStored(Object value, ColumnType type) {
+        if (type.kind() == ColumnType.Kind.NESTED) {
+            return NestedValues.fit(
+                    value,
+                    type,
+                    NestedValues.OtherFields.IGNORED,
+                    (scalar, own) -> fitStored(scalar instanceof Encoded encoded ? encoded.decode(own) : scalar, own));
+        }
         Object exact = fitExactly(value, type);
         return exact instanceof Temporal time && nanosBeyondMicros(time) != 0
                 ? time.minus(nanosBeyondMicros(time), ChronoUnit.NANOS)
@@ -93,7 +108,7 @@ public final class Values {
         if (value instanceof ByteBuffer binary) {
             return Base64.getEncoder().encodeToString(bytes(binary));
         }
-        return value.toString();
+        return value instanceof Map || value instanceof List ? NestedJson.text(value) : value.toString();
     }
 
     /** A copy of a binary value's bytes. The buffer is left as it was. */
@@ -107,7 +122,7 @@ public final class Values {
         return time instanceof LocalDate ? 0 : time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
     }
 
-    private static Object fitExactly(Object value, ScalarType type) {
+    private static Object fitExactly(Object value, ColumnType type) {
         if (isHuge(value)) {
             // Even its text would take minutes to make.
             throw new IllegalArgumentException(
@@ -125,7 +140,7 @@ public final class Values {
         return digits instanceof BigInteger whole && whole.bitLength() > MAX_BITS;
     }
 
-    private static Object parse(String text, ScalarType type) {
+    private static Object parse(String text, ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> require(text.equals("true"), text.equals("true") || text.equals("false"));
             case INT, LONG -> Long.valueOf(numeral(text));
@@ -136,7 +151,7 @@ public final class Values {
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();
             case TIMESTAMPTZ -> parseTimestamp(withUsualOffset(text), true).toOffsetDatetime();
-            case STRING -> text;
+            case STRING, NESTED -> text;
             case UUID -> UUID.fromString(require(text, UUID_TEXT.matcher(text).matches()));
             case BINARY -> parseBase64(text);
         };
@@ -187,7 +202,7 @@ public final class Values {
     }
 
     /** A failed cast is how a value of the wrong class is refused. */
-    private static Object convert(Object value, ScalarType type) {
+    private static Object convert(Object value, ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value;
             case INT -> value instanceof Integer ? value : Integer.valueOf(Math.toIntExact(toLong(value)));
@@ -201,6 +216,7 @@ public final class Values {
             case TIMESTAMPTZ -> toInstant(value instanceof OffsetDateTime time ? time.toInstant() : (Instant) value);
             case STRING -> require(value, isWellFormed((String) value));
             case UUID -> (UUID) value;
+            case NESTED -> fit(value, type);
             case BINARY ->
                 (value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : (ByteBuffer) value).asReadOnlyBuffer();
         };
@@ -227,7 +243,7 @@ public final class Values {
         return require(rounded, wasInfinite || !Double.isInfinite(rounded.doubleValue()));
     }
 
-    private static BigDecimal toDecimal(Number number, ScalarType type) {
+    private static BigDecimal toDecimal(Number number, ColumnType type) {
         BigDecimal exact = isBinary(number)
                 ? shortestDecimal(number)
                 : number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());

@@ -3,7 +3,7 @@ package io.fedcat.stores.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchReaderTest {
-    private static final List<ScalarType> TEXT = List.of(ScalarType.parse("string"));
+    private static final List<ColumnType> TEXT = List.of(ColumnType.parse("string"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -38,7 +38,7 @@ class BatchReaderTest {
             binary         | AA== 3q2+7w==
             """)
     void aValueComesOutAsItWentInAlsoThroughAFilter(String name, String texts) {
-        ScalarType type = ScalarType.parse(name);
+        ColumnType type = ColumnType.parse(name);
         List<Row> rows = new ArrayList<>();
         for (String text : texts.split(" ", -1)) {
             rows.add(Row.of(new Origin("log", 3, rows.size()), 70 + rows.size(), Values.fit(text, type)));
@@ -129,7 +129,7 @@ class BatchReaderTest {
         return Row.of(new Origin("log", 0, position), position, text);
     }
 
-    private static BatchReader reader(List<ScalarType> types, long count, LongFunction<Row> rowAt) {
+    private static BatchReader reader(List<ColumnType> types, long count, LongFunction<Row> rowAt) {
         return BatchReader.of(types, count, new BatchReader.Filler() {
             private long next;
 

@@ -42,6 +42,7 @@ class StrictTextTest {
 
         assertThat(text).matches("\\p{ASCII}*");
         switch (type.kind()) {
+            case NESTED -> throw new AssertionError("expected a scalar");
             case FLOAT, DOUBLE -> assertThat(text).matches(NUMBER + "|NaN|[+-]?Infinity");
             case LONG, DECIMAL -> assertThat(new BigDecimal(value.toString())).isEqualByComparingTo(text);
             case TIMESTAMP -> assertThat(value).isEqualTo(LocalDateTime.parse(asIso(text)));

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -41,8 +42,9 @@ final class FooterSurvey {
         this.io = io;
         this.columns = table.schema().columns();
         this.fields = columns.stream()
-                .flatMap(column -> IcebergTypes.toColumnType(column.type()).stream()
-                        .map(type -> new FileField(column.fieldId(), column.name(), type)))
+                .flatMap(
+                        column -> IcebergTypes.toColumnType(column.type()).filter(ScalarType.class::isInstance).stream()
+                                .map(type -> new FileField(column.fieldId(), column.name(), type)))
                 .toList();
         columns.forEach(column -> inEveryFile.add(column.fieldId()));
         String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);

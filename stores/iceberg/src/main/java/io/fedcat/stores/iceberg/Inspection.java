@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
@@ -85,7 +86,9 @@ final class Inspection {
                 throw new StoreException(
                         "expected no initial default, which would read as null; found one on " + field);
             }
-            ScalarType type = IcebergTypes.toColumnType(field.type()).orElse(null);
+            ColumnType type = IcebergTypes.toColumnType(field.type())
+                    .filter(ScalarType.class::isInstance)
+                    .orElse(null);
             fields.add(new ExistingField(
                     field.fieldId(),
                     field.name(),

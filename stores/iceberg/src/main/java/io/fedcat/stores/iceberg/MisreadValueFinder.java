@@ -36,8 +36,9 @@ final class MisreadValueFinder {
 
     /** @param groups lists of files, such as manifests, each under a name that no other list will ever have */
     List<Misread> in(FileIO io, Map<String, Supplier<List<String>>> groups, List<FileField> columns) {
-        List<FileField> fields =
-                columns.stream().filter(MisreadValues::canOccurIn).toList();
+        List<FileField> fields = FileField.scalarsOf(columns).stream()
+                .filter(MisreadValues::canOccurIn)
+                .toList();
         List<Integer> ids = fields.stream().map(FileField::id).toList();
         if (!ids.equals(judgedFields)) {
             judgedFields = ids;

@@ -1,7 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the bounds that manifests keep of their files' fields as ranges of the table's columns. */
 final class Ranges {
     /** A field of the files, read as a column of this type. */
-    record Field(int id, ScalarType type, Type stored) {
+    record Field(int id, ColumnType type, Type stored) {
         DataFile.@Nullable Range rangeIn(org.apache.iceberg.DataFile file) {
             ByteBuffer least =
                     file.lowerBounds() == null ? null : file.lowerBounds().get(id);
@@ -61,7 +60,7 @@ final class Ranges {
      * An earlier release noted no unreliable bounds when it attached a table. Those of decimals are the ones that Iceberg's writers
      * take over from a footer although they may be wrong.
      */
-    static boolean areUsedIfAttached(ScalarType type) {
+    static boolean areUsedIfAttached(ColumnType type) {
         return IcebergTypes.hasRange(type) && type.kind() != ColumnType.Kind.DECIMAL;
     }
 

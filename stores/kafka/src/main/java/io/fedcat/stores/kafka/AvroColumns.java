@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
@@ -51,10 +52,18 @@ final class AvroColumns {
 
     /** Turns what {@link AvroValues} read under a schema into what {@link Projection#fit} takes. */
     static UnaryOperator<@Nullable Object> adapter(Schema schema, Projection columns, int column) {
-        ColumnType.Kind kind = columns.types().get(column).kind();
+        ColumnType type = columns.types().get(column);
+        Format mapped = columns.logFields().get(column).format();
+        return type instanceof NestedType
+                ? AvroNesting.adapter(schema, type, mapped)
+                : adapter(schema, type.kind(), mapped);
+    }
+
+    /** Likewise, for a scalar at any depth. */
+    static UnaryOperator<@Nullable Object> adapter(Schema schema, ColumnType.Kind kind, Format mapped) {
         String name = Objects.toString(schema.getProp("connect.name"), schema.getFullName());
         Meaning meaning = DEBEZIUM.get(name);
-        Format mapped = columns.logFields().get(column).format();
+
         Format format = mapped == Format.PLAIN && meaning != null && meaning.kind() == kind ? meaning.format() : mapped;
         boolean dropsZone = name.equals(CONNECT_TIMESTAMP) && kind == ColumnType.Kind.TIMESTAMP;
         return value -> {

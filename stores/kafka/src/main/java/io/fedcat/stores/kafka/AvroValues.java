@@ -4,6 +4,7 @@ import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -115,6 +116,15 @@ final class AvroValues {
         return WITH_LOGICAL_TYPES.toString(value);
     }
 
+    /** Which branch of a union a value that is not null was read under. */
+    static int branchOf(Schema union, Object value) {
+        List<Schema> branches = union.getTypes();
+        if (branches.size() == 2 && union.isNullable()) {
+            return branches.get(0).isNullable() ? 1 : 0;
+        }
+        return WITH_LOGICAL_TYPES.resolveUnion(union, value);
+    }
+
     private static String readText(Decoder in) throws IOException {
         return strictText(in.readString(null));
     }
@@ -142,6 +152,12 @@ final class AvroValues {
     private static final class StrictReader extends GenericDatumReader<Object> {
         StrictReader(Schema written) {
             super(written, written, WITH_LOGICAL_TYPES);
+        }
+
+        /** It keeps the order of the entries. */
+        @Override
+        protected Object newMap(Object old, int size) {
+            return new LinkedHashMap<>();
         }
 
         @Override

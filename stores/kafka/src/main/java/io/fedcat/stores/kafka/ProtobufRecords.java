@@ -7,6 +7,8 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.row.Batch;
@@ -17,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +57,7 @@ final class ProtobufRecords {
                     Object found = field.path().isEmpty() ? ProtobufValues.of(message) : find(message, field.path());
                     values[i] = found == null
                             ? null
-                            : inColumn(
-                                    found,
-                                    field.format(),
-                                    columns.types().get(i).kind());
+                            : inColumn(found, field.format(), columns.types().get(i));
                 }
             }
         } catch (IOException | RuntimeException e) {
@@ -97,7 +97,36 @@ final class ProtobufRecords {
         return AvroRecords.find(ProtobufValues.of(message, field), rest);
     }
 
-    private static @Nullable Object inColumn(Object value, Format format, ColumnType.Kind kind) {
+    /** A value of another shape stays as it is, and fails to fit. */
+    private static @Nullable Object inNested(@Nullable Object value, Format format, ColumnType type) {
+        if (value != null && type instanceof ScalarType) {
+            return inColumn(value, format.gives(type.kind()) ? format : Format.PLAIN, type);
+        }
+        if (value instanceof List<?> elements && type instanceof NestedType.ListOf list) {
+            return elements.stream()
+                    .map(element -> inNested(element, format, list.element()))
+                    .toList();
+        }
+        if (!(value instanceof Map<?, ?> given) || type instanceof NestedType.ListOf) {
+            return value;
+        }
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        if (type instanceof NestedType.MapOf map) {
+            given.forEach((key, inner) ->
+                    entries.put(inNested(key, format, map.key()), inNested(inner, format, map.value())));
+        } else {
+            type.children()
+                    .forEach(field ->
+                            entries.put(field.name(), inNested(given.get(field.name()), format, field.type())));
+        }
+        return entries;
+    }
+
+    private static @Nullable Object inColumn(Object value, Format format, ColumnType type) {
+        ColumnType.Kind kind = type.kind();
+        if (kind == ColumnType.Kind.NESTED) {
+            return inNested(value, format, type);
+        }
         boolean isNested = value instanceof Map || value instanceof List;
         if (format == Format.JSON_TEXT || (isNested && kind == ColumnType.Kind.STRING)) {
             return ProtobufValues.json(value);

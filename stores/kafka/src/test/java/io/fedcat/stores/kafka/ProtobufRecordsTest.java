@@ -86,6 +86,10 @@ class ProtobufRecordsTest {
             fee          | decimal(9,2)  | 12.34
             extra.k      | string        | [1.5,null]
             absent       | string        |
+            route        | struct<stops: list<string>, eta: date> | {"stops":["a","b"],"eta":null}
+            back         | struct<origin: string>                 |
+            tags         | map<string, long>                      | {"x.y":3}
+            extra        | struct<k: list<double>>                | {"k":[1.5,null]}
             """)
     void aFieldIsReadWhereverTheSchemaIsNamed(String field, String type, @Nullable String expected) {
         ConsumerRecord<byte[], byte[]> namedInHeader = AvroRecordsTest.at(0, 0, bytes("bare"));

@@ -88,6 +88,8 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xms64m",
                 "-Xmx%sm".formatted(Math.max(MIN_HEAP_MIB, limits.perQuery().memoryMib() / 2)),
+                // DuckDB's driver gives a nested timestamp only as local time.
+                "-Duser.timezone=UTC",
                 "-XX:+UseSerialGC",
                 "-XX:MaxNewSize=96m",
                 "-XX:-ShrinkHeapInSteps",

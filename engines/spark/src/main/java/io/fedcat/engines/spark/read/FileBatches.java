@@ -5,7 +5,6 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.Stores;
@@ -89,7 +88,7 @@ final class FileBatches implements Batches {
         }
         ColumnVector[] vectors = new ColumnVector[columns.size()];
         for (int i = 0; i < vectors.length; i++) {
-            ScalarType type = columns.get(i).type();
+            ColumnType type = columns.get(i).type();
             Conversion conversion = conversions.get(columns.get(i));
             ColumnVector stored = conversion == null
                     ? decoded.column(i)
@@ -173,7 +172,7 @@ final class FileBatches implements Batches {
         return conversion.isOfBytes() ? DataTypes.BinaryType : DataTypes.LongType;
     }
 
-    private static ColumnVector converted(ColumnVector stored, int rows, Conversion conversion, ScalarType type) {
+    private static ColumnVector converted(ColumnVector stored, int rows, Conversion conversion, ColumnType type) {
         OnHeapColumnVector values = new OnHeapColumnVector(rows, storedAs(type));
         for (int row = 0; row < rows; row++) {
             if (stored.isNullAt(row)) {
@@ -188,23 +187,23 @@ final class FileBatches implements Batches {
                 case LONG, TIME, TIMESTAMP, TIMESTAMPTZ -> values.putLong(row, number);
                 case FLOAT -> values.putFloat(row, (float) Double.longBitsToDouble(number));
                 case DOUBLE -> values.putDouble(row, Double.longBitsToDouble(number));
-                case BOOLEAN, DECIMAL, DATE, STRING, UUID, BINARY ->
+                case BOOLEAN, DECIMAL, DATE, STRING, UUID, BINARY, NESTED ->
                     throw new IllegalArgumentException("expected no conversion to " + type);
             }
         }
         return values;
     }
 
-    private static DataType storedAs(ScalarType type) {
+    private static DataType storedAs(ColumnType type) {
         return switch (type.kind()) {
             case TIME -> DataTypes.LongType;
             case UUID -> DataTypes.BinaryType;
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY ->
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY, NESTED ->
                 SparkTypes.of(type);
         };
     }
 
-    private static ColumnVector asText(ColumnVector stored, int rows, ScalarType type) {
+    private static ColumnVector asText(ColumnVector stored, int rows, ColumnType type) {
         OnHeapColumnVector text = new OnHeapColumnVector(rows, DataTypes.StringType);
         for (int row = 0; row < rows; row++) {
             if (stored.isNullAt(row)) {
@@ -216,7 +215,7 @@ final class FileBatches implements Batches {
         return text;
     }
 
-    private static Object timeOrUuid(ColumnVector stored, int row, ScalarType type) {
+    private static Object timeOrUuid(ColumnVector stored, int row, ColumnType type) {
         if (type.kind() == ColumnType.Kind.TIME) {
             return LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(stored.getLong(row)));
         }

@@ -146,7 +146,7 @@ record Footer(ParquetMetadata whole, TableScan scan, Split.OfFile split) {
                         ? new BigDecimal(unscaled(bound), decimal.getScale())
                         : null;
             case STRING -> LogicalTypeAnnotation.stringType().equals(meaning) ? wholeText((Binary) bound) : null;
-            case BOOLEAN, FLOAT, DOUBLE, TIME, UUID, BINARY -> null;
+            case BOOLEAN, FLOAT, DOUBLE, TIME, UUID, BINARY, NESTED -> null;
         };
     }
 

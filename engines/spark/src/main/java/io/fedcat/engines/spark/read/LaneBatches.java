@@ -51,11 +51,7 @@ final class LaneBatches implements Batches {
 
     private static void put(BatchColumn from, int rows, SparkTypes.Writer writer, OnHeapColumnVector to, int at) {
         for (int row = 0; row < rows; row++) {
-            if (from.isNull(row)) {
-                to.putNull(at + row);
-            } else {
-                writer.write(from, row, to, at + row);
-            }
+            NestedVectors.put(from, row, writer, to, at + row);
         }
     }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.stores.row.NumberColumn;
@@ -37,7 +37,7 @@ public final class SparkTypes {
                 .toList());
     }
 
-    public static DataType of(ScalarType type) {
+    public static DataType of(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> DataTypes.BooleanType;
             case INT -> DataTypes.IntegerType;
@@ -50,11 +50,12 @@ public final class SparkTypes {
             case TIMESTAMPTZ -> DataTypes.TimestampType;
             case STRING, TIME, UUID -> DataTypes.StringType;
             case BINARY -> DataTypes.BinaryType;
+            case NESTED -> NestedVectors.typeOf(type);
         };
     }
 
     /** A query's constant as a value of a column, if Spark compares the two as the column's own values are compared. */
-    public static Optional<Object> valueOf(Literal<?> constant, ScalarType type) {
+    public static Optional<Object> valueOf(Literal<?> constant, ColumnType type) {
         Object value = constant.value();
         if (value == null || !constant.dataType().equals(of(type))) {
             return Optional.empty();
@@ -67,7 +68,7 @@ public final class SparkTypes {
                     case TIMESTAMP -> DateTimeUtils.microsToLocalDateTime((Long) value);
                     case TIMESTAMPTZ -> DateTimeUtils.microsToInstant((Long) value);
                     case STRING -> ((UTF8String) value).isValid() ? value.toString() : null;
-                    case BOOLEAN, FLOAT, DOUBLE, TIME, UUID, BINARY -> null;
+                    case BOOLEAN, FLOAT, DOUBLE, TIME, UUID, BINARY, NESTED -> null;
                 });
     }
 
@@ -76,7 +77,7 @@ public final class SparkTypes {
         void write(BatchColumn from, int row, WritableColumnVector to, int at);
     }
 
-    static Writer writerOf(ScalarType type) {
+    static Writer writerOf(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> (from, row, to, at) -> to.putBoolean(at, ((NumberColumn) from).bits(row) != 0);
             case INT, DATE -> (from, row, to, at) -> to.putInt(at, (int) ((NumberColumn) from).bits(row));
@@ -85,6 +86,7 @@ public final class SparkTypes {
             case DOUBLE -> (from, row, to, at) -> to.putDouble(at, ((NumberColumn) from).getDouble(row));
             case DECIMAL ->
                 (from, row, to, at) -> to.putDecimal(at, Decimal.apply((BigDecimal) from.get(row)), type.precision());
+            case NESTED -> NestedVectors.writerOf(type);
             case TIME, UUID -> (from, row, to, at) -> to.putByteArray(at, textOf(requireNonNull(from.get(row))));
             case STRING, BINARY ->
                 (from, row, to, at) -> {

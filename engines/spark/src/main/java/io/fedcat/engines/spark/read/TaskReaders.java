@@ -8,6 +8,7 @@ import io.fedcat.engines.splits.Wire;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.BatchReader;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -86,7 +87,9 @@ public final class TaskReaders implements PartitionReaderFactory {
                 Optional<MaskedFile> file = scan.wholeFileOf(stores, slice.split());
                 open = file.isPresent()
                         ? FileBatches.open(stores, scan, file.get(), slice)
-                        : new LaneBatches(scan.columns(), scan.batches(stores, slice.split()));
+                        : new LaneBatches(
+                                scan.columns(),
+                                slice.from() == 0 ? scan.batches(stores, slice.split()) : BatchReader.empty());
                 batch = open.next();
             }
             return batch != null;

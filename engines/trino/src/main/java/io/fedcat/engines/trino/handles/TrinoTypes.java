@@ -2,7 +2,7 @@ package io.fedcat.engines.trino.handles;
 
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.stores.row.NumberColumn;
@@ -44,7 +44,7 @@ public final class TrinoTypes {
 
     private TrinoTypes() {}
 
-    public static Type of(ScalarType type) {
+    public static Type of(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> BooleanType.BOOLEAN;
             case INT -> IntegerType.INTEGER;
@@ -59,6 +59,7 @@ public final class TrinoTypes {
             case STRING -> VarcharType.VARCHAR;
             case UUID -> UuidType.UUID;
             case BINARY -> VarbinaryType.VARBINARY;
+            case NESTED -> NestedBlocks.typeOf(type);
         };
     }
 
@@ -67,12 +68,13 @@ public final class TrinoTypes {
         void write(BatchColumn from, int row, BlockBuilder to);
     }
 
-    public static Writer writerOf(ScalarType type) {
+    public static Writer writerOf(ColumnType type) {
         Type theirs = of(type);
         Writer asLong = (from, row, to) -> theirs.writeLong(to, bits(from, row));
         return switch (type.kind()) {
             case BOOLEAN -> (from, row, to) -> theirs.writeBoolean(to, bits(from, row) != 0);
             case INT, LONG, DATE, TIMESTAMP -> asLong;
+            case NESTED -> NestedBlocks.writerOf(type);
             case FLOAT ->
                 (from, row, to) -> theirs.writeLong(to, Float.floatToIntBits(((NumberColumn) from).getFloat(row)));
             case DOUBLE -> (from, row, to) -> theirs.writeDouble(to, ((NumberColumn) from).getDouble(row));
@@ -102,7 +104,7 @@ public final class TrinoTypes {
     }
 
     /** A query's constant as a value of a column, if files can be ruled out by it. */
-    public static Optional<Object> fromTrino(Object constant, ScalarType type) {
+    public static Optional<Object> fromTrino(Object constant, ColumnType type) {
         return Optional.ofNullable(
                 switch (type.kind()) {
                     case BOOLEAN, INT, LONG -> constant;
@@ -119,7 +121,7 @@ public final class TrinoTypes {
                                 .plusNanos(time.getPicosOfMilli() / PICOS_PER_NANO);
                     }
                     case STRING -> wellFormed((Slice) constant);
-                    case FLOAT, DOUBLE, UUID, BINARY -> null;
+                    case FLOAT, DOUBLE, UUID, BINARY, NESTED -> null;
                 });
     }
 

@@ -6,6 +6,7 @@ import io.fedcat.engines.trino.handles.ColumnRef;
 import io.fedcat.engines.trino.handles.ScanHandle;
 import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Table;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.predicate.Domain;
@@ -27,7 +28,7 @@ final class Pushdown {
 
     private static Filter filterOf(Column column, Domain domain) {
         // A file's ranges say nothing of its nulls.
-        if (domain.isNullAllowed()) {
+        if (domain.isNullAllowed() || column.type() instanceof NestedType) {
             return Filter.ANY_ROW;
         }
         return new Filter.Or(domain.getValues().getRanges().getOrderedRanges().stream()

@@ -5,7 +5,7 @@ import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.TrinoTypes;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.Conversion;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
@@ -23,7 +23,7 @@ final class ConvertedBlocks {
         return conversion.isOfBytes() ? VARBINARY : BIGINT;
     }
 
-    static Block of(Block stored, Conversion conversion, ScalarType column) {
+    static Block of(Block stored, Conversion conversion, ColumnType column) {
         Type type = TrinoTypes.of(column);
         BlockBuilder converted = type.createBlockBuilder(null, stored.getPositionCount());
         return Failures.coded(() -> {
@@ -40,7 +40,7 @@ final class ConvertedBlocks {
         });
     }
 
-    private static void write(long number, ScalarType column, Type type, BlockBuilder to) {
+    private static void write(long number, ColumnType column, Type type, BlockBuilder to) {
         switch (column.kind()) {
             case INT -> type.writeLong(to, Conversion.toInt(number));
             case LONG, TIMESTAMP -> type.writeLong(to, number);
@@ -54,7 +54,7 @@ final class ConvertedBlocks {
                                 Math.floorDiv(number, 1000),
                                 Math.floorMod(number, 1000) * PICOS_PER_MICRO,
                                 TimeZoneKey.UTC_KEY));
-            case BOOLEAN, DECIMAL, DATE, STRING, UUID, BINARY ->
+            case BOOLEAN, DECIMAL, DATE, STRING, UUID, BINARY, NESTED ->
                 throw new IllegalArgumentException("expected no conversion to " + column);
         }
     }

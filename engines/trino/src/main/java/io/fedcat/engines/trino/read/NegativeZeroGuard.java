@@ -2,11 +2,15 @@ package io.fedcat.engines.trino.read;
 
 import static io.trino.spi.type.RealType.REAL;
 
-import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.trino.spi.StandardErrorCode;
 import io.trino.spi.TrinoException;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.ColumnarArray;
+import io.trino.spi.block.ColumnarMap;
+import io.trino.spi.block.RowBlock;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
@@ -29,7 +33,7 @@ final class NegativeZeroGuard implements ConnectorPageSource {
         this.pages = pages;
         this.columns = columns;
         this.realChannels = IntStream.range(0, columns.size())
-                .filter(channel -> TrinoTypes.of(columns.get(channel).type()).equals(REAL))
+                .filter(channel -> hasFloats(columns.get(channel).type()))
                 .toArray();
     }
 
@@ -38,13 +42,33 @@ final class NegativeZeroGuard implements ConnectorPageSource {
         SourcePage page = pages.getNextSourcePage();
         if (page != null) {
             for (int channel : realChannels) {
-                check(page.getBlock(channel), columns.get(channel));
+                check(page.getBlock(channel), columns.get(channel).type(), columns.get(channel));
             }
         }
         return page;
     }
 
-    private static void check(Block values, Column column) {
+    private static boolean hasFloats(ColumnType type) {
+        return type.kind() == ColumnType.Kind.FLOAT
+                || type.children().stream().anyMatch(child -> hasFloats(child.type()));
+    }
+
+    private static void check(Block values, ColumnType type, Column column) {
+        if (type instanceof NestedType.ListOf list) {
+            check(ColumnarArray.toColumnarArray(values).getElementsBlock(), list.element(), column);
+        } else if (type instanceof NestedType.MapOf map) {
+            check(ColumnarMap.toColumnarMap(values).getValuesBlock(), map.value(), column);
+        } else if (type instanceof NestedType.Struct) {
+            List<Block> fields = RowBlock.getRowFieldsFromBlock(values);
+            for (int i = 0; i < fields.size(); i++) {
+                check(fields.get(i), type.children().get(i).type(), column);
+            }
+        } else if (type.kind() == ColumnType.Kind.FLOAT) {
+            checkFloats(values, column);
+        }
+    }
+
+    private static void checkFloats(Block values, Column column) {
         for (int position = 0; position < values.getPositionCount(); position++) {
             if (!values.isNull(position) && Float.floatToRawIntBits(REAL.getFloat(values, position)) == NEGATIVE_ZERO) {
                 throw new TrinoException(

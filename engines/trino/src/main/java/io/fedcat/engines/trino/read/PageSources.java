@@ -7,6 +7,7 @@ import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.ScanHandle;
 import io.fedcat.engines.trino.handles.SplitHandle;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.BatchReader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorPageSourceProvider;
@@ -53,7 +54,10 @@ public record PageSources(Stores stores, boolean allowsNegativeZero) implements 
                         slice,
                         handle.wanted(),
                         memory))
-                .orElseGet(() -> new LanePages(scan.columns(), scan.batches(stores, slice.split()), memory)));
+                .orElseGet(() -> new LanePages(
+                        scan.columns(),
+                        slice.from() == 0 ? scan.batches(stores, slice.split()) : BatchReader.empty(),
+                        memory)));
         return allowsNegativeZero ? pages : new NegativeZeroGuard(pages, scan.columns());
     }
 }

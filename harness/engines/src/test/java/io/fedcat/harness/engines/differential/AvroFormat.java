@@ -2,7 +2,8 @@ package io.fedcat.harness.engines.differential;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +67,7 @@ record AvroFormat(Path schemas) implements RecordFormat {
         }
     }
 
-    private static Schema schemaOf(ScalarType type) {
+    private static Schema schemaOf(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, STRING ->
                 Schema.create(Schema.Type.valueOf(type.kind().name()));
@@ -78,7 +79,29 @@ record AvroFormat(Path schemas) implements RecordFormat {
             case TIMESTAMPTZ -> LogicalTypes.timestampMicros().addToSchema(Schema.create(Schema.Type.LONG));
             case UUID -> LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING));
             case BINARY -> Schema.create(Schema.Type.BYTES);
+            case NESTED -> nestedSchemaOf(type);
         };
+    }
+
+    private static Schema nestedSchemaOf(ColumnType type) {
+        if (type instanceof NestedType.ListOf list) {
+            return Schema.createArray(nullable(list.element()));
+        }
+        if (type instanceof NestedType.MapOf map) {
+            return Schema.createMap(nullable(map.value()));
+        }
+        return Schema.createRecord(
+                "Struct" + type.children().get(0).id(),
+                null,
+                null,
+                false,
+                type.children().stream()
+                        .map(field -> new Schema.Field(field.name(), nullable(field.type())))
+                        .toList());
+    }
+
+    private static Schema nullable(ColumnType type) {
+        return Schema.createUnion(Schema.create(Schema.Type.NULL), schemaOf(type));
     }
 
     /** Converts as Avro's specification says, and not with the library's conversions, which fedcat reads with. */

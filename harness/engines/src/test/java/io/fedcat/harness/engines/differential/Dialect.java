@@ -31,6 +31,7 @@ enum Dialect {
             return JdbcClient.placeholder(value, type);
         }
         return switch (type.kind()) {
+            case NESTED -> throw new IllegalArgumentException("expected a scalar; found " + type);
             case STRING -> quote((String) value);
             case BINARY ->
                 (this == SPARK ? "unhex('" : "from_hex('") + HexFormat.of().formatHex(SqlValues.bytes(value)) + "')";
@@ -56,7 +57,7 @@ enum Dialect {
             case TIMESTAMP -> choose("TIMESTAMP", "TIMESTAMP_NTZ", "TIMESTAMP(6)");
             case TIMESTAMPTZ -> choose("TIMESTAMPTZ", "TIMESTAMP_LTZ", "TIMESTAMP(6) WITH TIME ZONE");
             case UUID -> choose("UUID", "STRING", "UUID");
-            case BOOLEAN, INT, DOUBLE, DECIMAL, DATE, STRING, BINARY -> type.toString();
+            case BOOLEAN, INT, DOUBLE, DECIMAL, DATE, STRING, BINARY, NESTED -> type.toString();
         };
         return "CAST('%s' AS %s)".formatted(text, name);
     }

@@ -72,7 +72,7 @@ final class JdbcClient implements Engine {
                                 && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
                         ? typed
                         : text;
-            case TIMESTAMPTZ -> text;
+            case TIMESTAMPTZ, NESTED -> text;
             case BOOLEAN, INT, FLOAT, DOUBLE, STRING, UUID, BINARY -> typed;
         };
     }

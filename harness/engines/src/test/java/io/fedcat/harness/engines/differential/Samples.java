@@ -100,6 +100,7 @@ final class Samples {
 
     private static Stream<?> extremes(ScalarType type) {
         return switch (type.kind()) {
+            case NESTED -> throw new AssertionError("expected a scalar");
             case BOOLEAN -> Stream.of(false, true);
             case INT -> Stream.of(Integer.MIN_VALUE, -1, 0, 1, 2, Integer.MAX_VALUE);
             case LONG -> Stream.of(Long.MIN_VALUE, -1L, 0L, 1L, 1L << 31, (1L << 53) + 1, Long.MAX_VALUE);
@@ -150,6 +151,7 @@ final class Samples {
 
     private Object randomValue(ScalarType type) {
         return switch (type.kind()) {
+            case NESTED -> throw new AssertionError("expected a scalar");
             case BOOLEAN -> random.nextBoolean();
             case INT -> random.nextInt() >> random.nextInt(Integer.SIZE);
             case LONG -> random.nextLong() >> random.nextInt(Long.SIZE);

@@ -63,6 +63,7 @@ final class SqlValues {
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> LocalDateTime.parse(text);
             case TIMESTAMPTZ -> OffsetDateTime.parse(text).toInstant();
+            case NESTED -> throw new IllegalArgumentException("expected a scalar; found " + type);
             case STRING -> text;
             case UUID -> UUID.fromString(text);
             case BINARY -> ByteBuffer.wrap(Base64.getDecoder().decode(text));

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,7 +20,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -40,7 +38,7 @@ public final class AnyParquetFile implements AutoCloseable {
     private final String path;
     private final Path directory;
     private final List<String> names = new ArrayList<>();
-    private final List<PhysicalValues> fields = new ArrayList<>();
+    private final List<StoredField> fields = new ArrayList<>();
     private @Nullable DuckDBConnection database;
     private @Nullable ResultSet result;
     private long rows;
@@ -92,18 +90,13 @@ public final class AnyParquetFile implements AutoCloseable {
     private void learnColumns(FileMetaData footer) {
         rows = footer.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
         Set<String> seen = new HashSet<>();
-        for (SchemaElement field : footer.getSchema().subList(1, footer.getSchemaSize())) {
-            if (field.getNum_children() > 0 || field.getRepetition_type() == FieldRepetitionType.REPEATED) {
-                throw new StoreException(
-                        "expected the column '%s' of %s to have single values; found a list, a map or a struct"
-                                .formatted(field.getName(), path));
-            }
-            String name = FileField.columnNamed(field.getName());
+        for (StoredField field : StoredField.of(footer)) {
+            String name = FileField.columnNamed(field.element().getName());
             if (!seen.add(name)) {
                 throw new StoreException("expected one column '%s' in %s; found two".formatted(name, path));
             }
             names.add(name);
-            fields.add(new PhysicalValues(field));
+            fields.add(field);
         }
     }
 
@@ -112,15 +105,18 @@ public final class AnyParquetFile implements AutoCloseable {
         FileMetaData footer = original.deepCopy();
         footer.unsetKey_value_metadata();
         footer.unsetColumn_orders();
-        for (int i = 1; i < footer.getSchemaSize(); i++) {
-            SchemaElement field = footer.getSchema().get(i).setName("c" + i);
-            field.unsetLogicalType();
-            field.unsetConverted_type();
+        List<SchemaElement> schema = new ArrayList<>(footer.getSchema().subList(0, 1));
+        StoredField.of(original).forEach(field -> field.addBare(schema));
+        footer.setSchema(schema);
+        List<SchemaElement> leaves =
+                schema.stream().skip(1).filter(SchemaElement::isSetType).toList();
+        for (int i = 0; i < leaves.size(); i++) {
+            SchemaElement field = leaves.get(i);
             if (field.getType() == Type.INT96) {
                 field.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(INT96_BYTES);
             }
             for (RowGroup group : footer.getRow_groups()) {
-                ColumnChunk chunk = group.getColumns().get(i - 1);
+                ColumnChunk chunk = group.getColumns().get(i);
                 chunk.getMeta_data().setType(field.getType()).unsetStatistics();
             }
         }
@@ -138,11 +134,9 @@ public final class AnyParquetFile implements AutoCloseable {
             }
             Map<String, Object> row = new HashMap<>();
             for (int i = 0; i < fields.size(); i++) {
-                Object stored = result.getObject(i + 1);
-                if (stored != null) {
-                    row.put(
-                            names.get(i),
-                            fields.get(i).valueOf(stored instanceof Blob ? result.getBytes(i + 1) : stored));
+                Object value = fields.get(i).valueOf(result.getObject(i + 1));
+                if (value != null) {
+                    row.put(names.get(i), value);
                 }
             }
             done++;

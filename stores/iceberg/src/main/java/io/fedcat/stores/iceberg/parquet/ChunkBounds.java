@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.BatchColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -77,7 +76,7 @@ final class ChunkBounds {
 
     /** A bound as Iceberg holds it. */
     static Object valueOf(byte[] bound, FileField field) {
-        ScalarType type = field.type();
+        ColumnType type = field.type();
         if (type.kind() == ColumnType.Kind.STRING) {
             return new String(bound, UTF_8);
         }

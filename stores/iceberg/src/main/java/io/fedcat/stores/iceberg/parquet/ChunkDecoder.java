@@ -24,6 +24,8 @@ final class ChunkDecoder {
     private final ColumnMetaData description;
     private final SchemaElement element;
     private final boolean holdsNumbers;
+    private final int maxDefinition;
+    private final int maxRepetition;
     private final byte[] chunk;
     private final ByteArrayInputStream in;
     private final HeapBudget budget;
@@ -31,6 +33,7 @@ final class ChunkDecoder {
 
     private long[] dictionary = {};
     private long[] levels = {};
+    private long[] repetitions = {};
 
     /** Those of the page that are not null: each a number, or where a byte array begins in {@link #data} and, in the low half, its length. */
     private long[] values = {};
@@ -41,7 +44,10 @@ final class ChunkDecoder {
     private int next;
     private long value;
 
-    ChunkDecoder(FileField field, EncodedChunk encoded, HeapBudget budget) {
+    ChunkDecoder(Leaf leaf, EncodedChunk encoded, HeapBudget budget) {
+        FileField field = leaf.field();
+        this.maxDefinition = leaf.maxDefinition();
+        this.maxRepetition = leaf.maxRepetition();
         this.description = encoded.description();
         this.element = ParquetTypes.elementOf(field);
         this.holdsNumbers = BatchColumn.holdsNumbers(field.type());
@@ -55,11 +61,23 @@ final class ChunkDecoder {
         while (row == rows) {
             readPage();
         }
-        if (levels[row++] == 0) {
+        if (levels[row++] != maxDefinition) {
             return false;
         }
         value = values[next++];
         return true;
+    }
+
+    int nextDefinition() throws IOException {
+        while (row == rows) {
+            readPage();
+        }
+        return (int) levels[row];
+    }
+
+    /** A page ends with a row of the table, so 0 follows it. */
+    int nextRepetition() {
+        return row == rows ? 0 : (int) repetitions[row];
     }
 
     long number() {
@@ -107,11 +125,16 @@ final class ChunkDecoder {
             levels = new long[rows];
             values = new long[rows];
         }
+        if (maxRepetition > 0) {
+            repetitions = repetitions.length < rows ? new long[rows] : repetitions;
+            page.getInt();
+            page.getHybrid(repetitions, rows, PageBuffer.widthOf(maxRepetition));
+        }
         page.getInt();
-        page.getHybrid(levels, rows, 1);
+        page.getHybrid(levels, rows, PageBuffer.widthOf(maxDefinition));
         int count = 0;
         for (int i = 0; i < rows; i++) {
-            count += (int) levels[i];
+            count += levels[i] == maxDefinition ? 1 : 0;
         }
         Encoding encoding = header.getData_page_header().getEncoding();
         if (encoding == Encoding.RLE_DICTIONARY) {

@@ -5,6 +5,7 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.stores.row.NumberColumn;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.apache.parquet.format.Encoding;
@@ -27,19 +28,25 @@ final class ChunkEncoder implements AutoCloseable {
 
     private long[] codes = {};
     private long[] levels = {};
+    private long[] repetitions = {};
+
+    /** How many levels the page and the chunk have so far. A field at the top has one for each row. */
+    private int levelsInPage;
+
+    private int levelsInChunk;
 
     /** @param batches with at least one row together */
-    EncodedChunk encode(FileField field, List<Batch> batches, int column, boolean readable) {
-        int rows = batches.stream().mapToInt(Batch::size).sum();
-        if (numbers.length < rows) {
-            numbers = new long[rows];
-            codes = new long[rows];
-            levels = new long[rows];
+    EncodedChunk encode(Leaf leaf, List<Batch> batches, boolean readable) {
+        List<LeafValues> parts =
+                batches.stream().map(batch -> LeafValues.of(leaf, batch)).toList();
+        int size = parts.stream().mapToInt(LeafValues::size).sum();
+        if (numbers.length < size) {
+            numbers = new long[size];
+            codes = new long[size];
         }
         pages.begin(readable);
-        return BatchColumn.holdsNumbers(field.type())
-                ? encodeNumbers(field, batches, column, rows)
-                : encodeBytes(field, batches, column, rows);
+        levelsInChunk = 0;
+        return BatchColumn.holdsNumbers(leaf.field().type()) ? encodeNumbers(leaf, parts) : encodeBytes(leaf, parts);
     }
 
     @Override
@@ -47,15 +54,15 @@ final class ChunkEncoder implements AutoCloseable {
         pages.close();
     }
 
-    private EncodedChunk encodeNumbers(FileField field, List<Batch> batches, int column, int rows) {
+    private EncodedChunk encodeNumbers(Leaf leaf, List<LeafValues> parts) {
         int count = 0;
-        for (Batch batch : batches) {
-            count = ((NumberColumn) batch.column(column)).copyPresent(batch.size(), numbers, count);
+        for (LeafValues part : parts) {
+            count = ((NumberColumn) part.values()).copyPresent(part.size(), numbers, count);
         }
-        beginPage(batches, column, rows, count);
-        Statistics statistics = new Statistics().setNull_count(rows - count);
-        pages.addData(page, rows, count == 0 ? Encoding.PLAIN : putNumbers(field, count, statistics));
-        return pages.finish(field, rows, statistics, MisreadValues.isAmong(numbers, count, field));
+        beginPage(parts, count);
+        Statistics statistics = new Statistics().setNull_count(levelsInChunk - count);
+        pages.addData(page, levelsInPage, count == 0 ? Encoding.PLAIN : putNumbers(leaf.field(), count, statistics));
+        return pages.finish(leaf, levelsInChunk, statistics, MisreadValues.isAmong(numbers, count, leaf.field()));
     }
 
     private Encoding putNumbers(FileField field, int count, Statistics statistics) {
@@ -108,38 +115,39 @@ final class ChunkEncoder implements AutoCloseable {
         return true;
     }
 
-    private EncodedChunk encodeBytes(FileField field, List<Batch> batches, int column, int rows) {
-        int count = presentIn(batches, column);
+    private EncodedChunk encodeBytes(Leaf leaf, List<LeafValues> parts) {
+        FileField field = leaf.field();
+        int count = presentIn(parts);
         int fixedLength = ParquetTypes.elementOf(field).getType_length();
         ChunkBounds bounds = new ChunkBounds(field);
-        if (count > 0 && findCodesOfBytes(batches, column, count, fixedLength)) {
-            beginPage(batches, column, rows, count);
-            pages.addData(page, rows, putCodes(dictionary.pageOfBytes(), count));
+        if (count > 0 && findCodesOfBytes(parts, count, fixedLength)) {
+            beginPage(parts, count);
+            pages.addData(page, levelsInPage, putCodes(dictionary.pageOfBytes(), count));
             for (int code = 0; code < dictionary.size(); code++) {
                 bounds.include(dictionary.pageOfBytes().array(), dictionary.startOf(code), dictionary.endOf(code));
             }
         } else {
-            for (int from = 0, to = 0; from < batches.size(); from = to) {
-                for (long bytes = 0; to < batches.size() && bytes < PAGE_BYTES; to++) {
-                    bytes += ((BytesColumn) batches.get(to).column(column))
-                            .offset(batches.get(to).size());
+            for (int from = 0, to = 0; from < parts.size(); from = to) {
+                for (long bytes = 0; to < parts.size() && bytes < PAGE_BYTES; to++) {
+                    bytes += ((BytesColumn) parts.get(to).values())
+                            .offset(parts.get(to).size());
                 }
-                addPlainPage(batches.subList(from, to), column, fixedLength, bounds);
+                addPlainPage(parts.subList(from, to), fixedLength, bounds);
             }
         }
-        Statistics statistics = new Statistics().setNull_count(rows - count);
+        Statistics statistics = new Statistics().setNull_count(levelsInChunk - count);
         if (IcebergTypes.hasRange(field.type())) {
             bounds.addTo(statistics);
         }
-        return pages.finish(field, rows, statistics, false);
+        return pages.finish(leaf, levelsInChunk, statistics, false);
     }
 
-    private boolean findCodesOfBytes(List<Batch> batches, int column, int count, int fixedLength) {
+    private boolean findCodesOfBytes(List<LeafValues> parts, int count, int fixedLength) {
         dictionary.reset(count);
         int next = 0;
-        for (Batch batch : batches) {
-            BytesColumn values = (BytesColumn) batch.column(column);
-            for (int row = 0; row < batch.size(); row++) {
+        for (LeafValues part : parts) {
+            BytesColumn values = (BytesColumn) part.values();
+            for (int row = 0; row < part.size(); row++) {
                 if (!values.isNull(row)) {
                     int code = dictionary.codeOf(
                             values.data(), startOf(values, row, fixedLength), values.offset(row + 1), fixedLength == 0);
@@ -153,12 +161,11 @@ final class ChunkEncoder implements AutoCloseable {
         return true;
     }
 
-    private void addPlainPage(List<Batch> batches, int column, int fixedLength, ChunkBounds bounds) {
-        int rows = batches.stream().mapToInt(Batch::size).sum();
-        beginPage(batches, column, rows, presentIn(batches, column));
-        for (Batch batch : batches) {
-            BytesColumn values = (BytesColumn) batch.column(column);
-            for (int row = 0; row < batch.size(); row++) {
+    private void addPlainPage(List<LeafValues> parts, int fixedLength, ChunkBounds bounds) {
+        beginPage(parts, presentIn(parts));
+        for (LeafValues part : parts) {
+            BytesColumn values = (BytesColumn) part.values();
+            for (int row = 0; row < part.size(); row++) {
                 if (!values.isNull(row)) {
                     int start = startOf(values, row, fixedLength);
                     int end = values.offset(row + 1);
@@ -170,7 +177,7 @@ final class ChunkEncoder implements AutoCloseable {
                 }
             }
         }
-        pages.addData(page, rows, Encoding.PLAIN);
+        pages.addData(page, levelsInPage, Encoding.PLAIN);
     }
 
     /** Parquet gives a decimal only as many bytes as its precision needs. */
@@ -186,33 +193,45 @@ final class ChunkEncoder implements AutoCloseable {
         return Encoding.RLE_DICTIONARY;
     }
 
-    /** A page begins with the length of its definition levels, and those levels. */
-    private void beginPage(List<Batch> batches, int column, int rows, int present) {
+    /** A page begins with its levels: those of repetition if it lies in a list or a map, and then those of definition. */
+    private void beginPage(List<LeafValues> parts, int present) {
+        Leaf leaf = parts.get(0).leaf();
         page.cutTo(0);
-        page.putInt(0);
-        if (present == rows) {
-            page.putRun(1, rows, 1);
+        if (!leaf.isInner()
+                && present == parts.stream().mapToInt(LeafValues::rows).sum()) {
+            levelsInPage = present;
+            page.putInt(0);
+            page.putRun(1, present, 1);
+            page.setInt(0, page.size() - Integer.BYTES);
         } else {
-            int next = 0;
-            for (Batch batch : batches) {
-                BatchColumn values = batch.column(column);
-                for (int row = 0; row < batch.size(); row++) {
-                    levels[next++] = values.isNull(row) ? 0 : 1;
-                }
-            }
-            page.putHybrid(levels, rows, 1);
+            levelsInPage = 0;
+            parts.forEach(part -> part.listLevels(this::addLevels));
+            putLevels(repetitions, leaf.maxRepetition());
+            putLevels(levels, leaf.maxDefinition());
         }
-        page.setInt(0, page.size() - Integer.BYTES);
+        levelsInChunk += levelsInPage;
     }
 
-    private static int presentIn(List<Batch> batches, int column) {
-        int present = 0;
-        for (Batch batch : batches) {
-            BatchColumn values = batch.column(column);
-            for (int row = 0; row < batch.size(); row++) {
-                present += values.isNull(row) ? 0 : 1;
-            }
+    private void addLevels(int repetition, int definition) {
+        if (levelsInPage == levels.length) {
+            levels = Arrays.copyOf(levels, Math.max(Batch.MAX_ROWS, 2 * levels.length));
+            repetitions = Arrays.copyOf(repetitions, levels.length);
         }
-        return present;
+        repetitions[levelsInPage] = repetition;
+        levels[levelsInPage++] = definition;
+    }
+
+    /** They follow their length. */
+    private void putLevels(long[] all, int most) {
+        if (most > 0) {
+            int start = page.size();
+            page.putInt(0);
+            page.putHybrid(all, levelsInPage, PageBuffer.widthOf(most));
+            page.setInt(start, page.size() - start - Integer.BYTES);
+        }
+    }
+
+    private static int presentIn(List<LeafValues> parts) {
+        return parts.stream().mapToInt(LeafValues::present).sum();
     }
 }

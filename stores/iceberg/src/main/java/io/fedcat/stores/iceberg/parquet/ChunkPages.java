@@ -66,24 +66,24 @@ final class ChunkPages implements AutoCloseable {
         dataPages++;
     }
 
-    EncodedChunk finish(FileField field, int rows, Statistics statistics, boolean hasMisreadValue) {
+    EncodedChunk finish(Leaf leaf, int levels, Statistics statistics, boolean hasMisreadValue) {
         ColumnMetaData chunk = new ColumnMetaData()
-                .setType(ParquetTypes.elementOf(field).getType())
+                .setType(ParquetTypes.elementOf(leaf.field()).getType())
                 .setEncodings(Stream.of(Encoding.RLE, Encoding.PLAIN, encoding)
                         .distinct()
                         .toList())
                 .setCodec(CompressionCodec.ZSTD)
-                .setNum_values(rows)
+                .setNum_values(levels)
                 .setData_page_offset(dictionaryBytes)
                 .setTotal_compressed_size(out.size())
                 .setTotal_uncompressed_size(uncompressed)
                 // An engine would otherwise answer from the count of nulls, without reading the pages.
-                .setStatistics(readable ? statistics : null);
+                .setStatistics(readable && !leaf.isInner() ? statistics : null);
         if (dictionaryBytes > 0) {
             chunk.setDictionary_page_offset(0);
             // Only these tell an engine that it may skip the chunk by its dictionary, in which it would misread what
             // it misreads in bounds.
-            if (IcebergTypes.hasRange(field.type())) {
+            if (leaf.hasRange()) {
                 chunk.addToEncoding_stats(new PageEncodingStats(PageType.DICTIONARY_PAGE, Encoding.PLAIN, 1));
                 chunk.addToEncoding_stats(new PageEncodingStats(PageType.DATA_PAGE, encoding, dataPages));
             }

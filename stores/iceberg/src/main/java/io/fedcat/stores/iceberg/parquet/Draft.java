@@ -42,6 +42,7 @@ public final class Draft implements AutoCloseable {
     private static final int HEAP_PER_COLUMN = 100;
 
     private final List<FileField> fields;
+    private final List<Leaf> leaves;
     private final Set<Integer> unreadable;
     private final String location;
     private final Spool spool;
@@ -65,6 +66,7 @@ public final class Draft implements AutoCloseable {
     /** @param unreadable the ids of the fields on which every reader is to fail */
     public Draft(FileIO io, List<FileField> fields, String location, Set<Integer> unreadable) {
         this.fields = fields;
+        this.leaves = Leaf.of(fields);
         this.unreadable = unreadable;
         this.location = location;
         this.spool = new Spool(io, location);
@@ -81,7 +83,7 @@ public final class Draft implements AutoCloseable {
         Batch whole = batch.withOriginColumns();
         waiting.add(whole);
         waitingRows += whole.size();
-        waitingBytes += whole.heapBytes() + (long) HEAP_PER_COLUMN * fields.size();
+        waitingBytes += whole.heapBytes() + (long) HEAP_PER_COLUMN * leaves.size();
     }
 
     /** It does not close the reader. */
@@ -105,7 +107,7 @@ public final class Draft implements AutoCloseable {
                 if (own.hasAllFields()
                         && (group.getNum_rows() >= COPIED_ROWS || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
                     endGroup();
-                    addGroup(group.getNum_rows(), field -> own.chunkOf(group, field));
+                    addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
                 } else {
                     addAll(own.rowsOf(List.of(group)));
                 }
@@ -126,7 +128,7 @@ public final class Draft implements AutoCloseable {
                             location.substring(0, location.lastIndexOf(".parquet")) + note + Checksums.suffixFor(tail))
                     .withFormat(FileFormat.PARQUET)
                     .withFileSizeInBytes(spool.size())
-                    .withMetrics(FileMetrics.of(footer, fields))
+                    .withMetrics(FileMetrics.of(footer, leaves))
                     .build();
         }
         return finished;
@@ -149,36 +151,36 @@ public final class Draft implements AutoCloseable {
         if (waitingRows > 0) {
             addGroup(
                     waitingRows,
-                    i -> encoder.encode(
-                            fields.get(i),
-                            waiting,
-                            i,
-                            !unreadable.contains(fields.get(i).id())));
+                    i -> encoder.encode(leaves.get(i), waiting, !unreadable.contains(columnIdOf(leaves.get(i)))));
             waiting.clear();
             waitingRows = 0;
             waitingBytes = 0;
         }
     }
 
-    private void addGroup(long rows, IntFunction<EncodedChunk> chunkOfField) {
+    private void addGroup(long rows, IntFunction<EncodedChunk> chunkOfLeaf) {
         long start = spool.size();
         long uncompressed = 0;
         List<ColumnChunk> chunks = new ArrayList<>();
-        for (int i = 0; i < fields.size(); i++) {
-            FileField field = fields.get(i);
-            EncodedChunk chunk = chunkOfField.apply(i);
+        for (int i = 0; i < leaves.size(); i++) {
+            Leaf leaf = leaves.get(i);
+            EncodedChunk chunk = chunkOfLeaf.apply(i);
             chunks.add(new ColumnChunk(0)
                     .setMeta_data(EncodedChunk.moved(chunk.description(), spool.size())
-                            .setPath_in_schema(List.of(field.nameInFiles()))));
+                            .setPath_in_schema(leaf.path())));
             uncompressed += chunk.description().getTotal_uncompressed_size();
             if (chunk.hasMisreadValue()) {
-                withMisreadValues.add(field);
+                withMisreadValues.add(leaf.field());
             }
-            append(field.id(), chunk.bytes());
+            append(columnIdOf(leaf), chunk.bytes());
         }
         groups.add(new RowGroup(chunks, uncompressed, rows)
                 .setFile_offset(start)
                 .setTotal_compressed_size(spool.size() - start));
+    }
+
+    private int columnIdOf(Leaf leaf) {
+        return fields.get(leaf.column()).id();
     }
 
     private void append(int field, byte[] bytes) {
@@ -189,14 +191,14 @@ public final class Draft implements AutoCloseable {
     private FileMetaData footer() {
         List<SchemaElement> schema =
                 new ArrayList<>(List.of(new SchemaElement("table").setNum_children(fields.size())));
-        fields.forEach(field -> schema.add(ParquetTypes.elementOf(field)));
+        fields.forEach(field -> ParquetTypes.addElements(field, schema));
         FileMetaData footer = new FileMetaData(
                         1,
                         schema,
                         groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
                         groups)
                 .setCreated_by(CREATED_BY)
-                .setColumn_orders(Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                .setColumn_orders(Collections.nCopies(leaves.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         MisreadValues.note(footer, List.copyOf(withMisreadValues));
         return footer;
     }

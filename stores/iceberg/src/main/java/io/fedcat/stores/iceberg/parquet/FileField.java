@@ -2,7 +2,6 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchColumn;
@@ -16,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** A field of the Parquet files and of the Iceberg schema. Readers go by its id alone. */
-public record FileField(int id, String name, ScalarType type) {
+public record FileField(int id, String name, ColumnType type) {
     private static final String TIME_SUFFIX = "-micros";
 
     /** No column can have one of these names. */
@@ -68,6 +67,11 @@ public record FileField(int id, String name, ScalarType type) {
             columns.add(batch.columnOf(POSITION.type(), batch::position));
             return batch.withColumns(columns);
         });
+    }
+
+    /** The scalars among these fields and inside them. An inner one is named by its path. */
+    public static List<FileField> scalarsOf(List<FileField> fields) {
+        return Leaf.of(fields).stream().map(Leaf::field).toList();
     }
 
     /** The fields that are columns of a batch. The others are its origins. */

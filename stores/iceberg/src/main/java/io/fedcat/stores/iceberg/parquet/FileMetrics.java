@@ -28,14 +28,14 @@ final class FileMetrics {
 
     private FileMetrics() {}
 
-    /** @param fields all of the footer's, in its order */
-    static Metrics of(FileMetaData footer, List<FileField> fields) {
+    /** @param leaves all of the footer's, in its order */
+    static Metrics of(FileMetaData footer, List<Leaf> leaves) {
         FileMetrics metrics = new FileMetrics();
-        IntStream.range(0, fields.size())
-                .filter(i -> IcebergTypes.hasRange(fields.get(i).type()))
+        IntStream.range(0, leaves.size())
+                .filter(i -> leaves.get(i).hasRange())
                 .limit(MAX_FIELDS)
                 .forEach(i -> metrics.add(
-                        fields.get(i),
+                        leaves.get(i).field(),
                         footer.getRow_groups().stream()
                                 .map(group -> group.getColumns().get(i).getMeta_data())
                                 .toList()));

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -41,14 +40,14 @@ final class FooterBounds {
     private static final BigInteger THOUSAND = BigInteger.valueOf(1000);
 
     private final StoredType stored;
-    private final ScalarType column;
+    private final ColumnType column;
     private final List<Statistics> chunks;
     private final boolean reliable;
 
     /** @param order what the footer says of the order of the field's bounds. One that our library does not know is IEEE 754's, for floats. */
     FooterBounds(
             StoredType stored,
-            ScalarType column,
+            ColumnType column,
             List<ColumnMetaData> chunks,
             @Nullable ColumnOrder order,
             @Nullable String writer) {

@@ -1,8 +1,12 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -12,26 +16,65 @@ import org.apache.iceberg.util.DateTimeUtil;
 public final class IcebergTypes {
     private IcebergTypes() {}
 
-    public static Type of(ScalarType type) {
+    public static Type of(ColumnType type) {
+        if (type instanceof NestedType.ListOf list) {
+            return Types.ListType.ofOptional(list.elementId(), of(list.element()));
+        }
+        if (type instanceof NestedType.MapOf map) {
+            return Types.MapType.ofOptional(map.keyId(), map.valueId(), of(map.key()), of(map.value()));
+        }
+        if (type instanceof NestedType.Struct) {
+            return Types.StructType.of(type.children().stream()
+                    .map(field -> Types.NestedField.optional(field.id(), field.name(), of(field.type())))
+                    .toList());
+        }
         return Types.fromPrimitiveString(type.toString());
     }
 
     /** Empty for a type that no column can have. */
-    public static Optional<ScalarType> toColumnType(Type type) {
+    public static Optional<ColumnType> toColumnType(Type type) {
         return switch (type.typeId()) {
             case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, STRING, UUID, BINARY ->
-                Optional.of(ScalarType.parse(type.toString()));
+                Optional.of(ColumnType.parse(type.toString()));
+            case STRUCT, LIST, MAP -> toNestedType(type);
             default -> Optional.empty();
         };
     }
 
+    private static Optional<ColumnType> toNestedType(Type type) {
+        try {
+            List<NestedType.Child> children = new ArrayList<>();
+            for (Types.NestedField field : type.asNestedType().fields()) {
+                Optional<ColumnType> inner = toColumnType(field.type());
+                if (inner.isEmpty()) {
+                    return inner;
+                }
+                children.add(new NestedType.Child(field.fieldId(), field.name(), inner.get()));
+            }
+            if (type.isStructType()) {
+                return Optional.of(new NestedType.Struct(children));
+            }
+            NestedType.Child first = children.get(0);
+            return Optional.of(
+                    type.isListType()
+                            ? new NestedType.ListOf(first.id(), first.type())
+                            : new NestedType.MapOf(
+                                    first.id(),
+                                    ScalarType.require(first.type()),
+                                    children.get(1).id(),
+                                    children.get(1).type()));
+        } catch (CatalogException nameOrKeyThatNoColumnHas) {
+            return Optional.empty();
+        }
+    }
+
     /** Whether our files keep a range of this type. */
-    public static boolean hasRange(ScalarType type) {
+    public static boolean hasRange(ColumnType type) {
         return DataFile.Range.canRuleOut(type) && type.kind() != ColumnType.Kind.BOOLEAN;
     }
 
     /** A column's value, from Iceberg's days, microseconds or characters. */
-    public static Object toValue(Object stored, ScalarType type) {
+    public static Object toValue(Object stored, ColumnType type) {
         return switch (type.kind()) {
             case DATE -> DateTimeUtil.dateFromDays((Integer) stored);
             case TIME -> DateTimeUtil.timeFromMicros((Long) stored);
@@ -39,7 +82,7 @@ public final class IcebergTypes {
             case TIMESTAMPTZ ->
                 DateTimeUtil.timestamptzFromMicros((Long) stored).toInstant();
             case STRING -> stored.toString();
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, UUID, BINARY -> stored;
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, UUID, BINARY, NESTED -> stored;
         };
     }
 }

@@ -1,6 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -27,11 +27,11 @@ public record ListedBounds(Map<Integer, ByteBuffer> lower, Map<Integer, ByteBuff
         return bounds;
     }
 
-    private static @Nullable ByteBuffer safe(ByteBuffer bound, ScalarType column) {
+    private static @Nullable ByteBuffer safe(ByteBuffer bound, ColumnType column) {
         Type type = IcebergTypes.of(column);
         return switch (column.kind()) {
             case LONG, DOUBLE -> Conversions.toByteBuffer(type, Conversions.fromByteBuffer(type, bound));
-            case UUID -> null;
+            case UUID, NESTED -> null;
             case BOOLEAN, INT, FLOAT, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY -> bound;
         };
     }

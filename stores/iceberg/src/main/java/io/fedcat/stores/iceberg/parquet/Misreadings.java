@@ -25,7 +25,7 @@ public final class Misreadings {
         return switch (kind) {
             case UUID, DECIMAL, FLOAT, DOUBLE -> true;
             case LONG -> mayBeNarrower;
-            case BOOLEAN, INT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY -> false;
+            case BOOLEAN, INT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY, NESTED -> false;
         };
     }
 

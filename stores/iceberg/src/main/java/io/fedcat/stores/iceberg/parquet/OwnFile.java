@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -37,7 +39,10 @@ final class OwnFile implements AutoCloseable {
     private final FileMetaData footer;
     private final List<FileField> fields;
 
-    /** For each field, its place among the file's, or -1. */
+    private final List<Leaf> leaves;
+    private final List<SchemaElement> stored;
+
+    /** For each leaf, its place among the file's, or -1. */
     private final int[] places;
 
     private final Set<FileField> withMisreadValues;
@@ -46,14 +51,18 @@ final class OwnFile implements AutoCloseable {
         this.file = file;
         this.footer = footer;
         this.fields = fields;
+        this.leaves = Leaf.of(fields);
+        this.stored =
+                footer.getSchema().stream().filter(SchemaElement::isSetType).toList();
         Map<Integer, Integer> placeById = new HashMap<>();
-        for (int i = 1; i < footer.getSchemaSize(); i++) {
-            placeById.put(footer.getSchema().get(i).getField_id(), i - 1);
+        for (int i = 0; i < stored.size(); i++) {
+            placeById.put(stored.get(i).getField_id(), i);
         }
-        this.places = fields.stream()
+        List<FileField> scalars = leaves.stream().map(Leaf::field).toList();
+        this.places = scalars.stream()
                 .mapToInt(field -> placeById.getOrDefault(field.id(), -1))
                 .toArray();
-        this.withMisreadValues = Set.copyOf(MisreadValues.noted(footer, fields).orElse(fields));
+        this.withMisreadValues = Set.copyOf(MisreadValues.noted(footer, scalars).orElse(scalars));
     }
 
     /**
@@ -94,9 +103,9 @@ final class OwnFile implements AutoCloseable {
         return Arrays.stream(places).allMatch(place -> place >= 0);
     }
 
-    /** @param field its index among those that were asked for. The file must have it. */
-    EncodedChunk chunkOf(RowGroup group, int field) {
-        ColumnMetaData chunk = group.getColumns().get(places[field]).getMeta_data();
+    /** @param leaf its index among those that were asked for. The file must have it. */
+    EncodedChunk chunkOf(RowGroup group, int leaf) {
+        ColumnMetaData chunk = group.getColumns().get(places[leaf]).getMeta_data();
         long start = ParquetFooter.startOf(chunk);
         if (start < 0 || chunk.getTotal_compressed_size() > file.length() - start) {
             throw new MissingDataException(
@@ -105,7 +114,9 @@ final class OwnFile implements AutoCloseable {
         byte[] bytes = new byte[(int) chunk.getTotal_compressed_size()];
         file.read(start, bytes, 0, bytes.length);
         return new EncodedChunk(
-                EncodedChunk.moved(chunk, -start), bytes, withMisreadValues.contains(fields.get(field)));
+                EncodedChunk.moved(chunk, -start),
+                bytes,
+                withMisreadValues.contains(leaves.get(leaf).field()));
     }
 
     /** All the rows. Closing their reader closes the file, and so does a failure here. */
@@ -133,32 +144,46 @@ final class OwnFile implements AutoCloseable {
 
     private boolean canBeDecoded() {
         return Draft.CREATED_BY.equals(footer.getCreated_by())
-                && IntStream.range(0, places.length).allMatch(field -> places[field] < 0 || hasSameType(field))
+                && IntStream.range(0, places.length).allMatch(leaf -> places[leaf] < 0 || hasSameType(leaf))
+                && hasNoGroupForAScalar()
                 && groups().stream().allMatch(this::fitsTheHeap);
     }
 
-    private boolean hasSameType(int field) {
-        SchemaElement stored = footer.getSchema().get(1 + places[field]);
-        return ParquetTypes.elementOf(fields.get(field))
-                .setName(stored.getName())
-                .equals(stored);
+    private boolean hasSameType(int leaf) {
+        SchemaElement found = stored.get(places[leaf]);
+        return ParquetTypes.elementOf(leaves.get(leaf).field())
+                .setName(found.getName())
+                .setRepetition_type(
+                        leaves.get(leaf).isInner() ? found.getRepetition_type() : FieldRepetitionType.OPTIONAL)
+                .equals(found);
+    }
+
+    /** A column may have been remapped to the field of a nested one, which must not pass for absent. */
+    private boolean hasNoGroupForAScalar() {
+        Set<Integer> groups = footer.getSchema().stream()
+                .filter(element -> !element.isSetType() && element.isSetField_id())
+                .map(SchemaElement::getField_id)
+                .collect(Collectors.toSet());
+        return leaves.stream().noneMatch(leaf -> groups.contains(leaf.field().id()));
     }
 
     private boolean fitsTheHeap(RowGroup group) {
-        if (group.getColumnsSize() != footer.getSchemaSize() - 1 || group.getNum_rows() < 0) {
+        if (group.getColumnsSize() != stored.size() || group.getNum_rows() < 0) {
             return false;
         }
         // As a double, so that forged sizes cannot overflow.
         double bytes = 0;
-        for (int place : places) {
-            if (place >= 0) {
-                ColumnMetaData chunk = group.getColumns().get(place).getMeta_data();
+        for (int i = 0; i < places.length; i++) {
+            if (places[i] >= 0) {
+                ColumnMetaData chunk = group.getColumns().get(places[i]).getMeta_data();
                 if (chunk == null
-                        || chunk.getNum_values() != group.getNum_rows()
+                        || chunk.getNum_values() < group.getNum_rows()
+                        || (chunk.getNum_values() > group.getNum_rows()
+                                && leaves.get(i).maxRepetition() == 0)
                         || Math.min(chunk.getTotal_compressed_size(), chunk.getTotal_uncompressed_size()) < 0) {
                     return false;
                 }
-                bytes += (double) HEAP_PER_VALUE * group.getNum_rows() + chunk.getTotal_compressed_size();
+                bytes += (double) HEAP_PER_VALUE * chunk.getNum_values() + chunk.getTotal_compressed_size();
                 bytes += chunk.getTotal_uncompressed_size();
             }
         }
@@ -168,6 +193,7 @@ final class OwnFile implements AutoCloseable {
     private final class Rows implements BatchReader.Filler {
         private final Iterator<RowGroup> groups;
         private final @Nullable ChunkDecoder[] decoders = new ChunkDecoder[places.length];
+        private final FieldDecoder[] columns = new FieldDecoder[fields.size() - FileField.ORIGIN_FIELDS];
         private long position;
         private long groupEnd;
         private String source = "";
@@ -206,22 +232,21 @@ final class OwnFile implements AutoCloseable {
 
         private void begin(RowGroup group) {
             Arrays.fill(decoders, null);
+            Arrays.fill(columns, null);
             HeapBudget budget = new HeapBudget(file.path());
             for (int i = 0; i < places.length; i++) {
-                decoders[i] = places[i] < 0 ? null : new ChunkDecoder(fields.get(i), chunkOf(group, i), budget);
+                decoders[i] = places[i] < 0 ? null : new ChunkDecoder(leaves.get(i), chunkOf(group, i), budget);
             }
+            Iterator<Optional<ChunkDecoder>> chunks =
+                    Arrays.stream(decoders).map(Optional::ofNullable).iterator();
+            Arrays.setAll(columns, i -> new FieldDecoder(fields.get(i).type(), chunks));
             groupEnd += group.getNum_rows();
         }
 
         private void addRow(Batch.Builder batch) throws IOException {
             int origin = decoders.length - FileField.ORIGIN_FIELDS;
-            for (int i = 0; i < origin; i++) {
-                ChunkDecoder column = decoders[i];
-                if (column != null && column.advance()) {
-                    column.copyTo(batch.column(i), batch.row());
-                } else {
-                    batch.column(i).setNull(batch.row());
-                }
+            for (int i = 0; i < columns.length; i++) {
+                columns[i].read(batch.column(i), batch.row());
             }
             ChunkDecoder sources = decoders[origin];
             source = sources != null && sources.advance() ? sources.text(source) : Origin.UNKNOWN.source();

@@ -15,10 +15,13 @@ public record OwnFooter(long rows, List<FileField> columns) {
             ParquetFooter footer = file.footer();
             return new OwnFooter(
                     footer.metadata().getNum_rows(),
-                    footer.leaves().stream()
-                            .filter(leaf -> !ParquetFiles.PROVENANCE.contains(leaf.getName()))
-                            .map(leaf ->
-                                    new FileField(leaf.getField_id(), leaf.getName(), new PhysicalValues(leaf).type()))
+                    StoredField.of(footer.metadata()).stream()
+                            .filter(field -> !ParquetFiles.PROVENANCE.contains(
+                                    field.element().getName()))
+                            .map(field -> new FileField(
+                                    field.element().getField_id(),
+                                    field.element().getName(),
+                                    field.type()))
                             .toList());
         }
     }

@@ -1,12 +1,13 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.DuckDbText;
 import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -53,12 +54,12 @@ public final class ParquetReader implements BatchReader.Filler {
     }
 
     static BatchReader throughDuckDb(FileIO io, DataFile file, List<FileField> fields) {
-        List<ScalarType> types =
+        List<ColumnType> types =
                 FileField.withoutOrigin(fields).stream().map(FileField::type).toList();
         return BatchReader.of(types, file.rows(), new ParquetReader(io, file, fields, types));
     }
 
-    private ParquetReader(FileIO io, DataFile file, List<FileField> fields, List<ScalarType> types) {
+    private ParquetReader(FileIO io, DataFile file, List<FileField> fields, List<ColumnType> types) {
         this.file = file;
         this.fields = fields;
         this.decoders = types.stream().map(ParquetReader::decoderOf).toArray(Decoder[]::new);
@@ -149,13 +150,14 @@ public final class ParquetReader implements BatchReader.Filler {
     private static String asReadable(FileField field) {
         return switch (field.type().kind()) {
             case BINARY -> "base64(%s)".formatted(Sql.name(field));
+            case NESTED -> DuckDbText.toText(Sql.name(field), field.type());
             case UUID -> "CAST(%s AS VARCHAR)".formatted(Sql.name(field));
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING ->
                 Sql.asStored(field, Sql.name(field));
         };
     }
 
-    private static Decoder decoderOf(ScalarType type) {
+    private static Decoder decoderOf(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> bits((from, row) -> from.getBoolean(row) ? 1 : 0);
             case INT, DATE -> bits(DuckDBReadableVector::getInt);
@@ -166,6 +168,7 @@ public final class ParquetReader implements BatchReader.Filler {
             case DOUBLE -> bits((from, row) -> Double.doubleToRawLongBits(from.getDouble(row)));
             case DECIMAL -> (from, theirs, into, row) -> into.set(row, from.getBigDecimal(theirs));
             case STRING -> (from, theirs, into, row) -> into.set(row, from.getString(theirs));
+            case NESTED -> (from, theirs, into, row) -> into.set(row, DuckDbText.value(from.getString(theirs), type));
             case UUID, BINARY -> (from, theirs, into, row) -> into.set(row, Values.fit(from.getString(theirs), type));
         };
     }

@@ -1,14 +1,17 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.NestedType;
+import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MapType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
@@ -27,7 +30,7 @@ final class ParquetTypes {
     private ParquetTypes() {}
 
     static SchemaElement elementOf(FileField field) {
-        ScalarType type = field.type();
+        ColumnType type = field.type();
         TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
         SchemaElement element = new SchemaElement(field.nameInFiles())
                 .setField_id(field.id())
@@ -61,7 +64,43 @@ final class ParquetTypes {
                         .setType_length(UUID_BYTES)
                         .setLogicalType(LogicalType.UUID(new UUIDType()));
             case BINARY -> element.setType(Type.BYTE_ARRAY);
+            case NESTED -> asGroup(element, type);
         };
+    }
+
+    /** Adds a field's element, and then those of all that lies in it. */
+    static void addElements(FileField field, List<SchemaElement> schema) {
+        schema.add(elementOf(field));
+        ColumnType type = field.type();
+        List<NestedType.Child> children = type.children();
+        if (!children.isEmpty() && Leaf.repeats(type)) {
+            schema.add(new SchemaElement(Leaf.groupName(type))
+                    .setRepetition_type(FieldRepetitionType.REPEATED)
+                    .setNum_children(children.size()));
+        }
+        for (int i = 0; i < children.size(); i++) {
+            NestedType.Child child = children.get(i);
+            int place = schema.size();
+            addElements(new FileField(child.id(), child.name(), child.type()), schema);
+            // DuckDB finds inner fields by their names, so a time keeps its own.
+            schema.get(place)
+                    .setName(child.name())
+                    .setRepetition_type(
+                            Leaf.isKey(type, i) ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL);
+        }
+    }
+
+    private static SchemaElement asGroup(SchemaElement element, ColumnType type) {
+        if (type instanceof NestedType.Struct) {
+            return element.setNum_children(type.children().size());
+        }
+        return type instanceof NestedType.ListOf
+                ? element.setNum_children(1)
+                        .setConverted_type(ConvertedType.LIST)
+                        .setLogicalType(LogicalType.LIST(new ListType()))
+                : element.setNum_children(1)
+                        .setConverted_type(ConvertedType.MAP)
+                        .setLogicalType(LogicalType.MAP(new MapType()));
     }
 
     /** For a type of numbers other than boolean. */
@@ -69,7 +108,7 @@ final class ParquetTypes {
         return element.getType() == Type.INT32 || element.getType() == Type.FLOAT ? Integer.BYTES : Long.BYTES;
     }
 
-    private static SchemaElement asDecimal(SchemaElement element, ScalarType type) {
+    private static SchemaElement asDecimal(SchemaElement element, ColumnType type) {
         element.setConverted_type(ConvertedType.DECIMAL)
                 .setPrecision(type.precision())
                 .setScale(type.scale())

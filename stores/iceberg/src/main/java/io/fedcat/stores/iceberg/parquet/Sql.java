@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.DuckDbText;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -71,7 +72,7 @@ final class Sql {
         String schema = each(
                 fields,
                 field -> "%s: {name: %s, type: '%s', default_value: NULL}"
-                        .formatted(field.id(), literal(field.name()), type(field)));
+                        .formatted(field.id(), literal(field.name()), DuckDbText.type(field.type())));
         // The bounds in an attached file's footer may leave out NaN.
         return "read_parquet(%s, hive_partitioning = false, can_have_nan = true, schema = MAP {%s})"
                 .formatted(paths(paths), schema);
@@ -111,17 +112,7 @@ final class Sql {
         return switch (field.type().kind()) {
             case DATE -> "CAST(%s - DATE '1970-01-01' AS INTEGER)".formatted(value);
             case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)".formatted(value);
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, STRING, UUID, BINARY -> value;
-        };
-    }
-
-    static String type(FileField field) {
-        return switch (field.type().kind()) {
-            case LONG -> "BIGINT";
-            case STRING -> "VARCHAR";
-            case BINARY -> "BLOB";
-            case BOOLEAN, INT, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID ->
-                field.type().toString();
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, STRING, UUID, BINARY, NESTED -> value;
         };
     }
 

@@ -1,6 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.Conversion;
 import java.util.Optional;
 import org.apache.parquet.format.BsonType;
@@ -48,7 +48,7 @@ record StoredType(SchemaElement element, @Nullable LogicalType meaning) {
         return new StoredType(element, element.isSetLogicalType() ? element.getLogicalType() : converted(element));
     }
 
-    Fit fit(ScalarType column) {
+    Fit fit(ColumnType column) {
         if (!element.isSetType() || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
             return Fit.NONE;
         }
@@ -56,6 +56,7 @@ record StoredType(SchemaElement element, @Nullable LogicalType meaning) {
             return Fit.CONVERTED;
         }
         return switch (column.kind()) {
+            case NESTED -> Fit.NONE;
             case BOOLEAN -> isPlain(Type.BOOLEAN) ? Fit.AS_IT_IS : Fit.NONE;
             case INT -> is(Type.INT32) ? asInteger() : Fit.NONE;
             case LONG -> is(Type.INT32) || is(Type.INT64) ? asInteger() : Fit.NONE;
@@ -174,7 +175,7 @@ record StoredType(SchemaElement element, @Nullable LogicalType meaning) {
         return isPlain(Type.FLOAT) ? Fit.AS_IT_IS : Fit.NONE;
     }
 
-    private Fit asDecimal(ScalarType column) {
+    private Fit asDecimal(ColumnType column) {
         return meaning != null
                         && meaning.isSetDECIMAL()
                         && meaning.getDECIMAL().scale == column.scale()

@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
@@ -27,7 +27,7 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public String column(String quotedName, ScalarType type) {
+    public String column(String quotedName, ColumnType type) {
         if (quotedName.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES + 2) {
             throw new StoreException(
                     "expected a field of at most %d bytes; found %s. Remap it".formatted(MAX_NAME_BYTES, quotedName));
@@ -102,10 +102,10 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public Optional<String> bytesOf(String expression, ScalarType type) {
+    public Optional<String> bytesOf(String expression, ColumnType type) {
         // The server knows the length of a large value without reading it.
         return switch (type.kind()) {
-            case STRING -> Optional.of("coalesce(octet_length(%s::text), 0)::bigint".formatted(expression));
+            case STRING, NESTED -> Optional.of("coalesce(octet_length(%s::text), 0)::bigint".formatted(expression));
             // Each byte is sent as two digits.
             case BINARY -> Optional.of("2 * coalesce(octet_length(%s), 0)::bigint".formatted(expression));
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID ->

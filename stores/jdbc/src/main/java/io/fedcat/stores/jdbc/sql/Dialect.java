@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.sql;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,7 +12,7 @@ public interface Dialect {
     String orderedTableOptions();
 
     /** The definition of a column that also holds every type that {@code type} widens to, and changes none of their values. */
-    String column(String quotedName, ScalarType type);
+    String column(String quotedName, ColumnType type);
 
     /** The SQL for the server's time in milliseconds. It is 0 if there is no server, since a writer's clock proves nothing. */
     String clockMs();
@@ -21,7 +21,7 @@ public interface Dialect {
      * The SQL for the bytes of a text or binary value, by which the rows of one fetch are bounded. It is empty if the driver holds
      * only one row at a time.
      */
-    Optional<String> bytesOf(String expression, ScalarType type);
+    Optional<String> bytesOf(String expression, ColumnType type);
 
     /** Whether a statement failed because of the size of one of its rows, or of that row's key. */
     default boolean isTooLarge(SQLException failure) {

@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.sql;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 
 /** The kinds of value that every {@link Dialect} holds. */
 public enum Kind {
@@ -12,12 +12,12 @@ public enum Kind {
     BINARY;
 
     /** It also holds every type that {@code type} widens to. */
-    public static Kind of(ScalarType type) {
+    public static Kind of(ColumnType type) {
         return switch (type.kind()) {
             case INT, LONG -> WHOLE;
             case FLOAT, DOUBLE -> REAL;
             case BINARY -> BINARY;
-            case BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID -> TEXT;
+            case BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, NESTED -> TEXT;
         };
     }
 }

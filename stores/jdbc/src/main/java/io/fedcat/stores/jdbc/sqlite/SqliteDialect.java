@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.sqlite;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.util.Collections;
@@ -16,7 +16,7 @@ public final class SqliteDialect implements Dialect {
 
     /** With no type, SQLite keeps each value as it is given. */
     @Override
-    public String column(String quotedName, ScalarType type) {
+    public String column(String quotedName, ColumnType type) {
         return quotedName;
     }
 
@@ -31,7 +31,7 @@ public final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public Optional<String> bytesOf(String expression, ScalarType type) {
+    public Optional<String> bytesOf(String expression, ColumnType type) {
         return Optional.empty();
     }
 

@@ -1,0 +1,156 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of structs, lists or maps. A row's <b>entries</b> are consecutive rows of the columns of its type's children: one for a struct,
+ * one for each element or key otherwise, and none for a null.
+ */
+public final class NestedColumn extends BatchColumn {
+    private static final int FIRST_ENTRIES = 16;
+    private static final int BYTES_PER_ENTRY = Long.BYTES + 1;
+
+    /** Each row's first entry, and then the one after the last row's. */
+    private final int[] offsets;
+
+    private final BatchColumn[] children;
+
+    NestedColumn(NestedType type, int capacity) {
+        this(
+                type,
+                new int[capacity + 1],
+                type.children().stream()
+                        .map(child -> of(child.type(), FIRST_ENTRIES))
+                        .toArray(BatchColumn[]::new));
+    }
+
+    private NestedColumn(ColumnType type, int[] offsets, BatchColumn[] children) {
+        super(type, offsets.length - 1);
+        this.offsets = offsets;
+        this.children = children;
+    }
+
+    /** {@link #addEntry} may replace it. */
+    public BatchColumn child(int index) {
+        return children[index];
+    }
+
+    public int firstEntry(int row) {
+        return offsets[row];
+    }
+
+    public int entries(int row) {
+        return offsets[row + 1] - offsets[row];
+    }
+
+    /** Makes a row one that is not null, and has no entry yet. */
+    public void setEmpty(int row) {
+        offsets[row + 1] = offsets[row];
+        nulls[row] = false;
+    }
+
+    /** Gives the last row one more entry, and returns it. It must then be set in each child. */
+    public int addEntry(int row) {
+        int entry = offsets[row + 1];
+        for (int i = 0; i < children.length; i++) {
+            if (entry == children[i].nulls.length) {
+                children[i] = children[i].grown(entry, Math.multiplyExact(entry, 2));
+            }
+        }
+        return offsets[row + 1]++;
+    }
+
+    @Override
+    public void setNull(int row) {
+        offsets[row + 1] = offsets[row];
+        nulls[row] = true;
+    }
+
+    @Override
+    Object valueAt(int row) {
+        if (type instanceof NestedType.ListOf) {
+            return IntStream.range(offsets[row], offsets[row + 1])
+                    .mapToObj(children[0]::get)
+                    .toList();
+        }
+        Map<Object, @Nullable Object> values = new LinkedHashMap<>();
+        if (type instanceof NestedType.Struct) {
+            for (int i = 0; i < children.length; i++) {
+                values.put(type.children().get(i).name(), children[i].get(offsets[row]));
+            }
+        } else {
+            for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
+                values.put(children[0].valueAt(entry), children[1].get(entry));
+            }
+        }
+        return Collections.unmodifiableMap(values);
+    }
+
+    @Override
+    void setValue(int row, Object value) {
+        setEmpty(row);
+        if (type instanceof NestedType.Struct) {
+            int entry = addEntry(row);
+            for (int i = 0; i < children.length; i++) {
+                children[i].set(
+                        entry, ((Map<?, ?>) value).get(type.children().get(i).name()));
+            }
+        } else if (type instanceof NestedType.ListOf) {
+            for (Object element : (List<?>) value) {
+                int entry = addEntry(row);
+                children[0].set(entry, element);
+            }
+        } else {
+            for (Map.Entry<?, ?> pair : ((Map<?, ?>) value).entrySet()) {
+                int entry = addEntry(row);
+                children[0].setValue(entry, pair.getKey());
+                children[1].set(entry, pair.getValue());
+            }
+        }
+    }
+
+    @Override
+    void copy(int row, BatchColumn from, int theirs) {
+        NestedColumn other = (NestedColumn) from;
+        setEmpty(row);
+        for (int source = other.offsets[theirs]; source < other.offsets[theirs + 1]; source++) {
+            int entry = addEntry(row);
+            for (int i = 0; i < children.length; i++) {
+                children[i].copy(entry, other.children[i], source);
+            }
+        }
+        nulls[row] = other.nulls[theirs];
+    }
+
+    @Override
+    int lengthAt(int row) {
+        int length = 0;
+        for (BatchColumn child : children) {
+            for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
+                length += BYTES_PER_ENTRY + child.lengthAt(entry);
+            }
+        }
+        return length;
+    }
+
+    @Override
+    long heapBytes() {
+        return (Integer.BYTES + 1L) * offsets.length
+                + Arrays.stream(children).mapToLong(BatchColumn::heapBytes).sum();
+    }
+
+    @Override
+    BatchColumn grown(int rows, int capacity) {
+        NestedColumn larger = new NestedColumn(type, Arrays.copyOf(offsets, capacity + 1), children);
+        System.arraycopy(nulls, 0, larger.nulls, 0, rows);
+        return larger;
+    }
+}
