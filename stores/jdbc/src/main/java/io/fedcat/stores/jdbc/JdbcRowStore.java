@@ -39,8 +39,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -49,11 +47,6 @@ import java.util.stream.IntStream;
 
 /** A row store in a SQL database. */
 final class JdbcRowStore implements RowStore {
-    /** How many versions of rows to delete at a time on a full disk. */
-    private static final long FIRST_SLICE = 64;
-
-    private static final long LARGEST_SLICE = 1 << 16;
-
     private final Tenancy tenancy;
     private final Dialect dialect;
     private final Database database;
@@ -389,7 +382,7 @@ final class JdbcRowStore implements RowStore {
             Versions.Kept kept = new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
             corrections.remove(lane);
             try {
-                freed += collectEvenIfFull(lane, kept);
+                freed += new LaneCollector(tenancy, dialect, database).collectEvenIfFull(lane, kept);
             } catch (NoRoomException e) {
                 // The other lanes may free the room that this one needs.
                 full = e;
@@ -425,55 +418,6 @@ final class JdbcRowStore implements RowStore {
     @Override
     public void close() {
         database.close();
-    }
-
-    /** A deletion needs room in the database's log until it has been committed, so a full disk takes only small ones. */
-    private long collectEvenIfFull(int lane, Versions.Kept kept) {
-        try {
-            return database.reclaim(lane, () -> collect(lane, kept));
-        } catch (NoRoomException tooLarge) {
-            return database.reclaim(lane, () -> 0)
-                    + collectInSlices(lane, kept)
-                    + database.reclaim(lane, () -> collect(lane, kept));
-        }
-    }
-
-    private long collectInSlices(int lane, Versions.Kept kept) {
-        long freed = 0;
-        AtomicBoolean more = new AtomicBoolean(true);
-        for (long slice = FIRST_SLICE; more.get(); ) {
-            long most = slice;
-            try {
-                freed += database.reclaim(lane, () -> {
-                    database.write(
-                            lane,
-                            connection -> more.set(versions(lane, connection).collectSlice(kept, most)));
-                    return most;
-                });
-                slice = Math.min(2 * slice, LARGEST_SLICE);
-            } catch (NoRoomException e) {
-                if (slice == 1) {
-                    throw e;
-                }
-                more.set(true);
-                slice /= 2;
-            }
-        }
-        return freed;
-    }
-
-    private long collect(int lane, Versions.Kept kept) {
-        AtomicLong deleted = new AtomicLong();
-        Database.Query<Boolean> hasGarbage = connection -> {
-            LaneState state = lane(lane, connection);
-            return state.restored() >= tenancy.restoredAt()
-                    && new Versions(new Transaction(connection, dialect), state).hasGarbage(kept);
-        };
-        if (database.read(lane, hasGarbage)) {
-            database.write(
-                    lane, connection -> deleted.set(versions(lane, connection).collect(kept)));
-        }
-        return deleted.get();
     }
 
     /** A lane that the table does not have shows nothing. */
@@ -541,8 +485,7 @@ final class JdbcRowStore implements RowStore {
     }
 
     private Versions versions(int lane, Connection connection) throws SQLException {
-        Transaction sql = new Transaction(connection, dialect);
-        return new Versions(sql, new LaneState(sql, lane));
+        return Versions.of(new Transaction(connection, dialect), lane);
     }
 
     private Stagings stagings(int lane, Connection connection) throws SQLException {

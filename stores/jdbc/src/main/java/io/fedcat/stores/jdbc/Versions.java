@@ -67,6 +67,10 @@ final class Versions {
         this.state = state;
     }
 
+    static Versions of(Transaction sql, int lane) throws SQLException {
+        return new Versions(sql, new LaneState(sql, lane));
+    }
+
     static void create(Transaction sql) throws SQLException {
         LaneState.create(sql);
         sql.execute("""
