@@ -54,6 +54,18 @@ class RepeatedIngestIT extends OnOneTable {
         shipments.assertExact();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, ROWS})
+    void aRunThatBeginsJustAfterAnotherHasSucceededIsASecondIngest(String source) {
+        List<List<Map<String, Object>>> input = List.of(shipments.expectNew(10));
+
+        for (int run = 0; run < 10; run++) {
+            ingest(source, input);
+        }
+
+        assertThat(count()).isEqualTo(100);
+    }
+
     @Test
     void equalRowsOfAnotherWriterAreNotTakenForItsOwn() {
         List<Map<String, Object>> rows = shipments.expectNew(20);

@@ -27,10 +27,13 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
     private static final long TAGS = 1L << 53;
 
     /** A run that begins right after another has ended must not seem to have begun before that. */
-    private static final long ROUNDING_MS = 50;
+    private static final long ROUNDING_MS = 3;
 
-    /** No process can be started, and do the work in another's place, in less. */
-    private static final Duration PROMPT = Duration.ofMillis(500);
+    /** Longer than almost any commit takes. */
+    private static final Duration MARGIN = Duration.ofMillis(500);
+
+    /** No process can be started in less. */
+    private static final Duration PROMPT = Duration.ofMillis(10);
 
     /** A catalog that is always slower than that must still be usable. */
     private static final int MOST_BEGINNINGS = 3;
@@ -76,17 +79,27 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
     /**
      * Sets it for the first time in a run, unless work of this id has succeeded since that run began.
      *
+     * <p>The catalog counts back from when a commit arrives, so the time on the way makes the run seem younger. The first commit
+     * therefore claims an age that is greater by a margin. Only if that proves nothing do we try for a closer answer.
+     *
      * @param startedAtNanos by {@link System#nanoTime}
      */
     public Note begin(Object value, long startedAtNanos) {
         Note note = this;
-        for (int tries = 0; tries < MOST_BEGINNINGS; tries++) {
-            SetProgress plain = note.change(value);
+        try {
             long sentAtNanos = System.nanoTime();
-            long runningMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(sentAtNanos - startedAtNanos) - ROUNDING_MS);
-            note = save(new SetProgress(
-                    plain.table(), tableId, id, plain.expected(), plain.tag(), plain.note(), false, runningMs));
-            // The catalog counts back from when the commit arrives, so a late one has made the run seem younger.
+            note = setUnlessFinishedSince(startedAtNanos - MARGIN.toNanos(), value);
+            if (System.nanoTime() - sentAtNanos < MARGIN.toNanos()) {
+                return note;
+            }
+        } catch (CatalogException e) {
+            if (!isLost(e)) {
+                throw e;
+            }
+        }
+        for (int tries = 0; tries < MOST_BEGINNINGS; tries++) {
+            long sentAtNanos = System.nanoTime();
+            note = note.setUnlessFinishedSince(startedAtNanos, value);
             if (System.nanoTime() - sentAtNanos < PROMPT.toNanos()) {
                 break;
             }
@@ -102,6 +115,12 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
     /** Removes it, in a commit of its own. */
     public void remove() {
         save(new SetProgress(context.table(), tableId, id, tag, 0, null));
+    }
+
+    private Note setUnlessFinishedSince(long nanos, Object value) {
+        SetProgress plain = change(value);
+        long runningMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos) - ROUNDING_MS);
+        return save(new SetProgress(plain.table(), tableId, id, tag, plain.tag(), plain.note(), false, runningMs));
     }
 
     private Note save(SetProgress change) {

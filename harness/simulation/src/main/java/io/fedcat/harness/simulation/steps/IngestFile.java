@@ -46,7 +46,7 @@ final class IngestFile implements Step {
         ingest.runs.add(run);
         if (ingest.runs.size() > 1) {
             // No real process starts in less. A run that ended within this time would count as one that came before.
-            world.machine().runFor(Duration.ofMillis(100));
+            world.machine().runFor(Duration.ofMillis(15));
         }
     }
 
