@@ -1020,6 +1020,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Mark"}
         move: {$ref: "#/components/schemas/MovePolicy"}
+        bad_records: {$ref: "#/components/schemas/BadRecords"}
         marker:
           description: Of a row or file store. Until the source has been written, a writer must first find `fedcat-store-MARKER` there.
           type: string
@@ -1091,6 +1092,7 @@ components:
       properties:
         count: {$ref: "#/components/schemas/Number", description: "The edits so far, but for those of a screening publisher."}
         reset_at: {$ref: "#/components/schemas/Number", description: The count after the last edit with `reset`.}
+        set_aside: {$ref: "#/components/schemas/Number", description: How many bad records publishers have ever set aside.}
         written: {$ref: "#/components/schemas/Number", description: "The rows that edits have added. Their origins are the positions below this in lane 0 of `fedcat-sql`."}
         dead: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/DeadFile"}}
     DeadFile:
@@ -1141,6 +1143,7 @@ components:
         - $ref: "#/components/schemas/DetachSource"
         - $ref: "#/components/schemas/RelocateSource"
         - $ref: "#/components/schemas/AddLanes"
+        - $ref: "#/components/schemas/SetBadRecords"
         - $ref: "#/components/schemas/SetMovePolicy"
         - $ref: "#/components/schemas/SetProgress"
     LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
@@ -1369,6 +1372,7 @@ components:
           maxProperties: 32768
           additionalProperties: {$ref: "#/components/schemas/Text"}
         move: {$ref: "#/components/schemas/MovePolicy"}
+        bad_records: {$ref: "#/components/schemas/BadRecords"}
     ExistingSnapshot:
       description: A snapshot of somebody else's Iceberg table. The source that shows it takes no hand-off and no fold.
       type: object
@@ -1430,6 +1434,19 @@ components:
             - $ref: "#/components/schemas/LaneBounds"
             - $ref: "#/components/schemas/FileBounds"
         identity: {$ref: "#/components/schemas/Text", description: "The `marker` at the new location, or a log's identity there. A log that has been published from keeps its own (`wrong_log`). A source that is given its first marker may keep its location."}
+    BadRecords:
+      description: What becomes of a log's records that do not fit the table. Left out, it is `stop`. It needs format level 12.
+      enum: [stop, set_aside]
+    SetBadRecords:
+      description: Changes that for the records that a log has yet to publish, under a new schema id. It ends the log's write claims.
+      type: object
+      required: [type, table, schema_id, source, bad_records]
+      properties:
+        type: {const: set_bad_records}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        bad_records: {$ref: "#/components/schemas/BadRecords"}
     SetMovePolicy:
       description: Changes where and when a source's rows move, under a new schema id.
       type: object
@@ -1772,6 +1789,7 @@ components:
         name: {$ref: "#/components/schemas/TableName"}
         status: {enum: [failing, unattended, stale, late, paused, unmonitored, healthy], description: See monitoring.md.}
         pool: {$ref: "#/components/schemas/Text", description: The worker pool that runs the table.}
+        bad_records: {type: integer, format: int64, description: How many its publishers have ever set aside.}
         sources: {type: array, items: {$ref: "#/components/schemas/SourceHealth"}}
         problems: {type: array, items: {type: string}, description: For people.}
     SourceHealth:

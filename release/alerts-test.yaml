@@ -61,6 +61,15 @@ tests:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="FedcatCertificateExpiring"}', value: 1}]}
 
+  - name: new bad records are reported, and old ones are not
+    interval: 1m
+    input_series:
+      - {series: 'fedcat_bad_records{job="fedcat", instance="n1", table="a.b"}', values: _x10 1x60 2x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="FedcatBadRecords"}', value: 1}]}
+      - {expr: *firing, eval_time: 60m, exp_samples: []}
+      - {expr: *firing, eval_time: 80m, exp_samples: [{labels: '{alertname="FedcatBadRecords"}', value: 1}]}
+
   - name: tables in trouble are reported, and a short delay is not
     interval: 1m
     input_series:

@@ -66,6 +66,15 @@ groups:
           summary: "Queries of {{ $labels.table }} miss the last {{ $value | humanizeDuration }} of {{ $labels.source }}."
           runbook: a-table-in-trouble
 
+      - alert: FedcatBadRecords
+        expr: >-
+          max by (job, table) (fedcat_bad_records)
+          unless max by (job, table) (fedcat_bad_records) == max by (job, table) (fedcat_bad_records offset 30m)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.table }} has lately set records aside. 'fedcat bad-records' lists them."
+          runbook: a-table-in-trouble
+
       - alert: FedcatHandOffsOverdue
         expr: max by (job, table, source) (fedcat_handoff_overdue_seconds) > 120
         for: 1m

@@ -26,6 +26,7 @@ import io.fedcat.cli.support.UserText;
 import io.fedcat.cli.table.CutCommand;
 import io.fedcat.cli.table.SchemaCommand;
 import io.fedcat.cli.table.TableCommand;
+import io.fedcat.cli.worker.BadRecordsCommand;
 import io.fedcat.cli.worker.CollectorCommand;
 import io.fedcat.cli.worker.CorrectCommand;
 import io.fedcat.cli.worker.CorrectorCommand;
@@ -83,6 +84,7 @@ public final class Fedcat {
             SalvageCommand.class,
             CorrectCommand.class,
             PurgeCommand.class,
+            BadRecordsCommand.class,
             ChangesCommand.class,
             WorkersCommand.class,
             PublisherCommand.class,

@@ -19,6 +19,7 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SetBadRecords;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.error.CatalogException;
@@ -112,6 +113,8 @@ public final class Committer {
             return Definitions.detach(draft, detach);
         } else if (change instanceof RelocateSource relocate) {
             return Definitions.relocate(draft, relocate);
+        } else if (change instanceof SetBadRecords set) {
+            return Definitions.setBadRecords(draft, set);
         } else if (change instanceof SetMovePolicy set) {
             return Definitions.setMovePolicy(draft, set);
         }

@@ -11,8 +11,10 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SetBadRecords;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
@@ -202,6 +204,22 @@ final class Definitions {
                 "set_move_policy", 0, set.source() + ", " + (set.move() == null ? "not moved" : set.move()));
     }
 
+    static History.Note setBadRecords(Draft draft, SetBadRecords set) {
+        TableState state = draft.get(set.table());
+        Table table = state.table();
+        SchemaFit.requireReplaceable(table, set.schemaId(), draft.version());
+        List<Source> sources =
+                table.with(table.source(set.source()).with(set.badRecords())).sources();
+        define(
+                draft,
+                state.with(redefined(table, draft.version(), table.schema().columns(), sources)));
+        // A publish that is under way may not have been screened.
+        draft.endClaims(
+                table.name(),
+                claim -> claim.kind() == ClaimKind.WRITE && claim.source().equals(set.source()));
+        return new History.Note("set_bad_records", 0, set.source() + ", " + set.badRecords());
+    }
+
     private static Source reidentified(TableState state, Source source, @Nullable String identity) {
         if (identity == null) {
             return source;
@@ -309,6 +327,14 @@ final class Definitions {
             if (source.move() != null) {
                 source.move().requireIn(state.table(), source);
             }
+            if (source.setsAside()) {
+                Continuity.requireKind(source, SourceKind.LOG);
+                if (state.table().editStore().isEmpty()) {
+                    throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                            "expected %s to have a file store of its own, to keep the bad records of '%s' in; found none",
+                            state.table().name(), source.name());
+                }
+            }
         }
         draft.define(state);
         state.verify();
@@ -394,7 +420,7 @@ final class Definitions {
             }
         }
         List<Source> sources = new ArrayList<>(table.sources());
-        sources.add(Sources.of(spec, table, draft.version(), draft.level()));
+        sources.add(Sources.of(spec, table, draft.version(), draft.level()).with(spec.badRecords()));
         return redefined(table, draft.version(), table.schema().columns(), sources);
     }
 

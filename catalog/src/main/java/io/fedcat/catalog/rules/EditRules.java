@@ -47,13 +47,19 @@ final class EditRules {
                     state, store.name(), edit.token(), new Manifest(edit.manifest(), edit.rows(), edit.schemaId()));
         }
         long count = before.count() + (edit.screened() == null ? 1 : 0);
+        List<DeadFile> dead = deadAfter(before, edit);
+        long killed = dead.stream().mapToLong(DeadFile::origins).sum() - before.deadOrigins();
         Edits after = new Edits(
                 count,
                 edit.reset() ? count : before.resetAt(),
                 before.written() + edit.rows(),
-                deadAfter(before, edit));
+                dead,
+                before.setAside()
+                        + (edit.screened() == null ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
         draft.put(state.with(store.with(store.files().with(after))));
-        long killed = after.deadOrigins() - before.deadOrigins();
+        if (edit.screened() != null) {
+            return new History.Note("edit", edit.token(), Summaries.count(killed, "bad record") + " set aside");
+        }
         return new History.Note(
                 "edit",
                 edit.token(),

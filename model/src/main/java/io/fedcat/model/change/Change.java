@@ -25,6 +25,7 @@ import io.fedcat.model.table.TableName;
     @JsonSubTypes.Type(value = DetachSource.class, name = "detach_source"),
     @JsonSubTypes.Type(value = RelocateSource.class, name = "relocate_source"),
     @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes"),
+    @JsonSubTypes.Type(value = SetBadRecords.class, name = "set_bad_records"),
     @JsonSubTypes.Type(value = SetMovePolicy.class, name = "set_move_policy"),
     @JsonSubTypes.Type(value = SetProgress.class, name = "set_progress")
 })
@@ -42,6 +43,7 @@ public sealed interface Change
                 DetachSource,
                 RelocateSource,
                 AddLanes,
+                SetBadRecords,
                 SetMovePolicy,
                 SetProgress {
     TableName table();

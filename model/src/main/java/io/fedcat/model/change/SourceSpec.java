@@ -4,6 +4,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MovePolicy;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param identity of a log, if it is known; see {@link io.fedcat.model.table.LaneBounds}. For another store it is the
  *     {@linkplain Source#marker marker} that was left there.
  * @param move absent if no worker pool is to move the source's rows
+ * @param badRecords of a log; absent for {@code stop}
  */
 public record SourceSpec(
         String name,
@@ -41,7 +43,8 @@ public record SourceSpec(
         @Omittable int fieldOffset,
         @Omittable Map<String, String> mapping,
         @Omittable @Nullable String identity,
-        @Omittable @Nullable MovePolicy move) {
+        @Omittable @Nullable MovePolicy move,
+        @Omittable @Nullable BadRecords badRecords) {
     /** What the marker of a row or file store looks like. */
     public static final Pattern MARKER = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
@@ -90,6 +93,21 @@ public record SourceSpec(
         mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
     }
 
+    /** A source that sets no records aside. */
+    public SourceSpec(
+            String name,
+            SourceKind kind,
+            String location,
+            int lanes,
+            LaneVector start,
+            @Nullable ExistingSnapshot snapshot,
+            int fieldOffset,
+            Map<String, String> mapping,
+            @Nullable String identity,
+            @Nullable MovePolicy move) {
+        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, move, null);
+    }
+
     /** A source with no identity and no move policy. */
     public SourceSpec(
             String name,
@@ -105,6 +123,9 @@ public record SourceSpec(
 
     /** See {@link io.fedcat.model.change.Change#level}. */
     public FormatLevel level() {
+        if (badRecords != null) {
+            return FormatLevel.LEVEL_12;
+        }
         return snapshot != null && ExistingSnapshot.describesFields(snapshot.metadata())
                 ? FormatLevel.LEVEL_12
                 : mapping.values().stream().map(LogField::levelOf).reduce(FormatLevel.OLDEST, FormatLevel::max);
@@ -123,19 +144,28 @@ public record SourceSpec(
     }
 
     public SourceSpec startingAt(LaneVector positions) {
-        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity, move);
+        return new SourceSpec(
+                name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity, move, badRecords);
     }
 
     public SourceSpec identifiedAs(String newIdentity) {
-        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, newIdentity, move);
+        return new SourceSpec(
+                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, newIdentity, move, badRecords);
     }
 
     public SourceSpec at(String newLocation) {
-        return new SourceSpec(name, kind, newLocation, lanes, start, snapshot, fieldOffset, mapping, identity, move);
+        return new SourceSpec(
+                name, kind, newLocation, lanes, start, snapshot, fieldOffset, mapping, identity, move, badRecords);
     }
 
     public SourceSpec moving(@Nullable MovePolicy newMove) {
-        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, newMove);
+        return new SourceSpec(
+                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, newMove, badRecords);
+    }
+
+    public SourceSpec with(@Nullable BadRecords newBadRecords) {
+        return new SourceSpec(
+                name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, move, newBadRecords);
     }
 
     /** A marker becomes part of a file's or a schema's name, so it can be nothing but a UUID. */

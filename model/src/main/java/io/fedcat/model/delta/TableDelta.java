@@ -6,6 +6,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.ListDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.DeadFile;
@@ -45,12 +46,15 @@ public final class TableDelta {
 
     /** Added to one of the three above. */
     private static final int NEW_EDITS = 3;
+    /** Added instead, if a count of bad records follows the edits. */
+    private static final int NEW_EDITS_AND_COUNT = 6;
 
     private static final int NO_IDENTITY = 0;
     private static final int SAME_IDENTITY = 1;
     private static final int NEW_IDENTITY = 2;
     private static final int HAS_MOVE = 1;
     private static final int HAS_MARKER = 2;
+    private static final int SETS_ASIDE = 4;
 
     private TableDelta() {}
 
@@ -83,7 +87,7 @@ public final class TableDelta {
                         .number(KINDS.indexOf(source.kind()))
                         .text(source.location())
                         .number(source.fieldOffset());
-                writeMoveAndMarker(out, source.move(), source.marker());
+                writeOptions(out, source);
             }
             ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Field.PACKING);
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
@@ -124,7 +128,8 @@ public final class TableDelta {
                     bounds,
                     marks,
                     old.move(),
-                    old.marker());
+                    old.marker(),
+                    old.badRecords());
         }
         return new Table(base.name(), id, changedAt, schema, List.of(sources), catalogId);
     }
@@ -132,6 +137,7 @@ public final class TableDelta {
     private static boolean isSameStore(Source a, Source b) {
         return a.name().equals(b.name())
                 && a.kind() == b.kind()
+                && a.badRecords() == b.badRecords()
                 && a.location().equals(b.location())
                 && a.fieldOffset() == b.fieldOffset()
                 && Objects.equals(a.move(), b.move())
@@ -143,16 +149,30 @@ public final class TableDelta {
         SourceKind kind = in.oneOf(KINDS);
         String location = in.text();
         int fieldOffset = in.upTo(Integer.MAX_VALUE);
-        int flags = in.upTo(HAS_MOVE | HAS_MARKER);
+        int flags = in.upTo(HAS_MOVE | HAS_MARKER | SETS_ASIDE);
         MovePolicy move = (flags & HAS_MOVE) == 0
                 ? null
                 : new MovePolicy(in.text(), new TimeSpan(in.number()), new TimeSpan(in.number()));
         String marker = (flags & HAS_MARKER) == 0 ? null : in.text();
-        return new Source(name, kind, location, fieldOffset, List.of(), noBounds(kind), MarkChain.NONE, move, marker);
+        return new Source(
+                name,
+                kind,
+                location,
+                fieldOffset,
+                List.of(),
+                noBounds(kind),
+                MarkChain.NONE,
+                move,
+                marker,
+                (flags & SETS_ASIDE) == 0 ? null : BadRecords.SET_ASIDE);
     }
 
-    private static void writeMoveAndMarker(ByteWriter out, @Nullable MovePolicy move, @Nullable String marker) {
-        out.number((move == null ? 0 : HAS_MOVE) | (marker == null ? 0 : HAS_MARKER));
+    private static void writeOptions(ByteWriter out, Source source) {
+        MovePolicy move = source.move();
+        String marker = source.marker();
+        out.number((move == null ? 0 : HAS_MOVE)
+                | (marker == null ? 0 : HAS_MARKER)
+                | (source.setsAside() ? SETS_ASIDE : 0));
         if (move != null) {
             out.text(move.to()).number(move.leave().ms()).number(move.every().ms());
         }
@@ -177,12 +197,16 @@ public final class TableDelta {
             FileBounds old = (FileBounds) base;
             FileBounds files = (FileBounds) target;
             boolean newEdits = !old.edits().equals(files.edits());
-            writeSnapshot(out, newEdits ? NEW_EDITS : 0, old.snapshot(), files.snapshot());
+            int form = files.edits().setAside() > 0 ? NEW_EDITS_AND_COUNT : NEW_EDITS;
+            writeSnapshot(out, newEdits ? form : 0, old.snapshot(), files.snapshot());
             ListDelta.write(out, old.manifests(), files.manifests(), Manifest.PACKING);
             if (newEdits) {
                 Edits edits = files.edits();
                 out.number(edits.count()).number(edits.resetAt()).number(edits.written());
                 ListDelta.write(out, old.edits().dead(), edits.dead(), DeadFile.PACKING);
+                if (form == NEW_EDITS_AND_COUNT) {
+                    out.number(edits.setAside());
+                }
             }
         }
     }
@@ -194,7 +218,7 @@ public final class TableDelta {
             return new LaneBounds(start, end, VectorDelta.read(in, old.revision()), readIdentity(in, old.identity()));
         }
         FileBounds old = (FileBounds) base;
-        int form = in.upTo(NEW_EDITS + NEW_SNAPSHOT);
+        int form = in.upTo(NEW_EDITS_AND_COUNT + NEW_SNAPSHOT);
         return new FileBounds(
                 readSnapshot(in, form % NEW_EDITS, old.snapshot()),
                 ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Manifest.PACKING),
@@ -204,7 +228,8 @@ public final class TableDelta {
                                 in.number(),
                                 in.number(),
                                 in.number(),
-                                ListDelta.read(in, old.edits().dead(), Limits.DEAD_FILES, DeadFile.PACKING)));
+                                ListDelta.read(in, old.edits().dead(), Limits.DEAD_FILES, DeadFile.PACKING),
+                                form < NEW_EDITS_AND_COUNT ? 0 : in.number()));
     }
 
     private static void writeSnapshot(ByteWriter out, int form, @Nullable Snapshot base, @Nullable Snapshot snapshot) {

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pool the worker pool that runs the table
  * @param problems what is wrong, for people
+ * @param badRecords how many its publishers have ever set aside
  */
 public record TableHealth(
         TableName name,
         Status status,
         @Omittable @Nullable String pool,
         List<SourceHealth> sources,
-        @Omittable List<String> problems) {
+        @Omittable List<String> problems,
+        @Omittable long badRecords) {
     /** The worst first. A table has the first status that fits it. */
     public enum Status {
         /** A worker fails, hangs, or has stopped a lane. */

@@ -28,4 +28,12 @@ public record DeadFile(String path, long origins) {
             in.number();
         }
     };
+
+    /** In the name of a file that a screening publisher wrote. */
+    public static final String SCREENED = ".screened";
+
+    /** Only publishers absorb such a file, and they absorb no other. So they and other edits never refuse each other. */
+    public boolean wasScreened() {
+        return path.contains(SCREENED);
+    }
 }

@@ -9,12 +9,14 @@ import java.util.List;
  * @param count how many edits have been saved. Those of a screening publisher are not counted, since they change no row that a cut has shown.
  * @param resetAt the count after the last edit that let origins return to life, or 0. Since then the dead have only grown.
  * @param written how many rows edits have added. Their origins are the positions below it, in lane 0 of {@link #SOURCE}.
+ * @param setAside how many bad records publishers have ever set aside
  */
 public record Edits(
         long count,
         @Omittable long resetAt,
         @Omittable long written,
-        @Omittable List<DeadFile> dead) {
+        @Omittable List<DeadFile> dead,
+        @Omittable long setAside) {
     /** The source in the origins of the rows that edits add. No real source can have this name. */
     public static final String SOURCE = "fedcat-sql";
 
@@ -23,6 +25,10 @@ public record Edits(
 
     public Edits {
         dead = List.copyOf(dead);
+    }
+
+    public Edits(long count, long resetAt, long written, List<DeadFile> dead) {
+        this(count, resetAt, written, dead, 0);
     }
 
     /** Whether the table has ever been edited. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param move absent if no worker pool is to move the source's rows. It too changes only with the schema.
  * @param marker the UUID of the empty marker that was left in a row or file store when the source was given its location. Until
  *     the source has been written, nothing else tells the store from an empty mount point. It too changes only with the schema.
+ * @param badRecords absent unless a log sets them aside. It too changes only with the schema.
  */
 public record Source(
         String name,
@@ -28,7 +29,8 @@ public record Source(
         Bounds bounds,
         @Omittable MarkChain marks,
         @Omittable @Nullable MovePolicy move,
-        @Omittable @Nullable String marker) {
+        @Omittable @Nullable String marker,
+        @Omittable @Nullable BadRecords badRecords) {
     /**
      * Columns that an attached Iceberg table lacks, and columns that are added later, get field ids above this one. Its owner
      * counts up from 1, so no later snapshot gives those ids a meaning.
@@ -37,6 +39,21 @@ public record Source(
 
     public Source {
         mapping = PackedList.of(Field.PACKING, mapping);
+        badRecords = badRecords == BadRecords.STOP ? null : badRecords;
+    }
+
+    /** A source that sets no records aside. */
+    public Source(
+            String name,
+            SourceKind kind,
+            String location,
+            int fieldOffset,
+            List<Field> mapping,
+            Bounds bounds,
+            MarkChain marks,
+            @Nullable MovePolicy move,
+            @Nullable String marker) {
+        this(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, null);
     }
 
     /** A source with no move policy and no marker. */
@@ -48,12 +65,12 @@ public record Source(
             List<Field> mapping,
             Bounds bounds,
             MarkChain marks) {
-        this(name, kind, location, fieldOffset, mapping, bounds, marks, null, null);
+        this(name, kind, location, fieldOffset, mapping, bounds, marks, null, null, null);
     }
 
     /** A source with no marks, no move policy and no marker. */
     public Source(String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
-        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE, null, null);
+        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE, null, null, null);
     }
 
     /**
@@ -130,25 +147,33 @@ public record Source(
     }
 
     public Source with(Bounds newBounds) {
-        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks, move, marker);
+        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks, move, marker, badRecords);
     }
 
     public Source with(List<Field> newMapping, MarkChain newMarks) {
-        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks, move, marker);
+        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks, move, marker, badRecords);
     }
 
     public Source at(String newLocation) {
-        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks, move, marker);
+        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks, move, marker, badRecords);
     }
 
     public Source moving(@Nullable MovePolicy newMove) {
-        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, newMove, marker);
+        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, newMove, marker, badRecords);
     }
 
     /** The source with this as a log's identity, or as another store's marker. */
     public Source identifiedAs(@Nullable String identity) {
         return kind == SourceKind.LOG
                 ? with(new LaneBounds(lanes().start(), lanes().end(), lanes().revision(), identity))
-                : new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, identity);
+                : new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, identity, badRecords);
+    }
+
+    public Source with(@Nullable BadRecords newBadRecords) {
+        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, move, marker, newBadRecords);
+    }
+
+    public boolean setsAside() {
+        return badRecords == BadRecords.SET_ASIDE;
     }
 }

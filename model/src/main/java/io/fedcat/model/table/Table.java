@@ -40,7 +40,10 @@ public record Table(
 
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
-        return edits().any() || schema.hasNestedColumns() || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
+        return edits().any()
+                        || schema.hasNestedColumns()
+                        || sources.stream().anyMatch(Source::setsAside)
+                        || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
                 ? FormatLevel.LEVEL_12
                 : FormatLevel.OLDEST;
     }

@@ -16,11 +16,15 @@ final class HealthGauges {
 
     private final HealthBoard board;
     private final MultiGauge troubled;
+    private final MultiGauge badRecords;
     private final MultiGauge publishLags;
     private final MultiGauge overdueHandOffs;
 
     HealthGauges(HealthBoard board, MeterRegistry registry) {
         this.board = board;
+        this.badRecords = MultiGauge.builder("fedcat.bad.records")
+                .description("Records that publishers have ever set aside, in the tables with the most")
+                .register(registry);
         this.troubled = MultiGauge.builder("fedcat.table.troubled")
                 .description("1 for the first tables of each status that is trouble")
                 .register(registry);
@@ -53,6 +57,12 @@ final class HealthGauges {
                                 .limit(MAX_NAMED)
                                 .map(table -> MultiGauge.Row.of(
                                         Tags.of("table", table.toString(), "status", status.toString()), 1)))
+                        .toList(),
+                true);
+        badRecords.register(
+                summary.badRecords()
+                        .map(table -> MultiGauge.Row.of(
+                                Tags.of("table", table.getKey().toString()), table.getValue()))
                         .toList(),
                 true);
         publishLags.register(summary.publishLags().map(HealthGauges::row).toList(), true);

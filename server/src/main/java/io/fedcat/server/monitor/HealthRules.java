@@ -64,7 +64,13 @@ final class HealthRules {
             fitting.add(Status.PAUSED);
             problems.add(Retention.PAUSE);
         }
-        return new TableHealth(table.name(), Collections.min(fitting), pool, sources, problems);
+        return new TableHealth(
+                table.name(),
+                Collections.min(fitting),
+                pool,
+                sources,
+                problems,
+                table.edits().setAside());
     }
 
     private static SourceHealth fromCatalog(Source source, ToLongFunction<Source> unmovedMs) {

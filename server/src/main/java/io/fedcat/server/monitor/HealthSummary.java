@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** The health of all tables at one look. It names all that are in trouble, since each asker may see only some, and the worst lags. */
 public final class HealthSummary {
     private static final int MAX_LAGS = 10;
+    private static final int MAX_WITH_BAD_RECORDS = 1000;
 
     /** How far the work on one source is behind. */
     public record Lag(TableName table, String source, long ms) {}
@@ -28,11 +29,18 @@ public final class HealthSummary {
     private final Queue<Lag> publishLags = new PriorityQueue<>(Comparator.comparingLong(Lag::ms));
     private final Queue<Lag> overdueHandOffs = new PriorityQueue<>(Comparator.comparingLong(Lag::ms));
 
+    private final Queue<Map.Entry<TableName, Long>> badRecords = new PriorityQueue<>(Map.Entry.comparingByValue());
+
     HealthSummary() {}
 
     /** Must not be called once other threads can see the summary. */
     void add(TableHealth table) {
         tables.merge(table.status(), 1L, Long::sum);
+        if (table.badRecords() > 0
+                && badRecords.add(Map.entry(table.name(), table.badRecords()))
+                && badRecords.size() > MAX_WITH_BAD_RECORDS) {
+            badRecords.remove();
+        }
         if (table.status().isTrouble()) {
             troubled.computeIfAbsent(table.status(), unused -> new ArrayList<>())
                     .add(table.name());
@@ -71,6 +79,11 @@ public final class HealthSummary {
 
     public Stream<Lag> overdueHandOffs() {
         return overdueHandOffs.stream();
+    }
+
+    /** How many each table has ever set aside, for those with the most. */
+    public Stream<Map.Entry<TableName, Long>> badRecords() {
+        return badRecords.stream();
     }
 
     private static void keepWorst(Queue<Lag> worst, Lag lag) {

@@ -35,4 +35,5 @@ export function troublePanel({tables, more}) {
 export const tableHealthPanel = table =>
   panel('Health', table.pool ? `Run by ${table.pool}` : 'No worker pool runs this table',
     html('p.note', {}, status(table), ` Publish lag ${publishLag(table)} · hand-off overdue ${duration(worst(table, 'overdue_ms'))}`),
+    table.bad_records > 0 && note(`Bad records set aside: ${table.bad_records}. "fedcat bad-records ${table.name}" lists them.`),
     problems(table));

@@ -30,6 +30,7 @@ public record ExistingLog(String identity, LaneVector start, List<String> warnin
                         source.fieldOffset(),
                         source.mapping(),
                         identity,
-                        source.move());
+                        source.move(),
+                        source.badRecords());
     }
 }

@@ -4,6 +4,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.dead.DeadFiles;
@@ -153,6 +154,8 @@ public interface FileStore extends Store {
     Snapshot dropDead(long token, Projection columns, Snapshot base, List<DataFile> files, DeadSet dead);
 
     DeadFiles deadFiles();
+
+    BadRecordFiles badRecords();
 
     /** The paths of all the Parquet files that the store's listing has for this table, in use or not, with those of its cache. */
     List<String> everyFileOfRows();

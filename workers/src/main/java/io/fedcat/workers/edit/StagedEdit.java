@@ -59,8 +59,13 @@ public final class StagedEdit {
                 null);
     }
 
-    /** Each file stays at least twice as large as the next, so there are few, and an origin is written again only a few times. */
     private static List<DeadFile> absorbedBy(long origins, List<DeadFile> listed) {
+        return absorbedAmong(
+                origins, listed.stream().filter(file -> !file.wasScreened()).toList());
+    }
+
+    /** Each file stays at least twice as large as the next, so there are few, and an origin is written again only a few times. */
+    public static List<DeadFile> absorbedAmong(long origins, List<DeadFile> listed) {
         int kept = listed.size();
         for (long size = origins; kept > 0 && listed.get(kept - 1).origins() < 2 * size; kept--) {
             size += listed.get(kept - 1).origins();

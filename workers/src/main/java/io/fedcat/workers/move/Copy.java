@@ -10,7 +10,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.dead.PastDeadMisfits;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
@@ -56,7 +55,7 @@ final class Copy {
         this.table = table;
         this.stores = stores;
         this.store = store;
-        this.columns = Projection.all(table, source);
+        this.columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         this.planned = planned;
         this.onStop = onStop;
     }
@@ -107,7 +106,7 @@ final class Copy {
 
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */
     void abandonAt(Origin row, String reason) {
-        MisfitException misfit = columns.misfit(row.lane(), row.position(), reason);
+        MisfitException misfit = new MisfitException(columns.source(), row.lane(), row.position(), reason);
         cutShort = true;
         onStop.accept(misfit, misfit);
     }
@@ -124,7 +123,7 @@ final class Copy {
 
         Reading(LaneRange range) {
             this.range = range;
-            this.batches = PastDeadMisfits.of(stores, table, columns, range, store.batches(range, columns));
+            this.batches = store.batches(range, columns);
         }
 
         @Override

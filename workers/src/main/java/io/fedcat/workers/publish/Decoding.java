@@ -11,14 +11,17 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.bad.SettingAside;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a log's new records on all cores. This is the one place that sees each of them before any reader can. */
 final class Decoding {
@@ -35,14 +38,29 @@ final class Decoding {
     private final Function<LaneRange, BatchReader> read;
     private final AtomicLong bytesLeft;
 
-    private Decoding(Function<LaneRange, BatchReader> read, long mostBytes) {
+    private final @Nullable Screen screen;
+
+    /**
+     * Makes it read every range to its end, even once it keeps no more rows.
+     *
+     * @param stopped gains the lanes that could not be read to their end, which must not be published
+     */
+    record Screen(SettingAside bad, Map<Integer, StoreException> stopped, Runnable onProgress) {}
+
+    private Decoding(Function<LaneRange, BatchReader> read, long mostBytes, @Nullable Screen screen) {
+        this.screen = screen;
         this.read = read;
         this.bytesLeft = new AtomicLong(mostBytes);
     }
 
     /** A range ends early at a record that does not fit or cannot be read, and when the memory or the time is used up. */
     static List<DecodedRange> of(LogTail tail, Projection columns, long mostBytes) {
-        Decoding decoding = new Decoding(tail.reader(columns), mostBytes);
+        return of(tail, columns, mostBytes, null);
+    }
+
+    static List<DecodedRange> of(LogTail tail, Projection columns, long mostBytes, @Nullable Screen screen) {
+        Decoding decoding =
+                new Decoding(tail.reader(screen == null ? columns : columns.asking(screen.bad())), mostBytes, screen);
         List<List<LaneRange>> tasks = Slices.of(tail.grown(), LaneRange::length, POSITIONS_PER_TASK);
         List<CompletableFuture<List<DecodedRange>>> started = tasks.stream()
                 .map(ranges -> CompletableFuture.supplyAsync(
@@ -59,16 +77,23 @@ final class Decoding {
     }
 
     private Optional<DecodedRange> decode(LaneRange range) {
-        if (range.length() == 0 || isSpent()) {
+        if (range.length() == 0 || (screen == null && isSpent())) {
             return Optional.empty();
         }
         List<Batch> batches = new ArrayList<>();
         long end = range.to();
         try (BatchReader reader = read.apply(range)) {
             for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+                if (screen != null && isSpent()) {
+                    end = batch.position(0);
+                    while (reader.next() != null) {
+                        screen.onProgress().run();
+                    }
+                    break;
+                }
                 batches.add(batch);
                 bytesLeft.addAndGet(-batch.heapBytes());
-                if (isSpent()) {
+                if (screen == null && isSpent()) {
                     end = batch.position(batch.size() - 1) + 1;
                     break;
                 }
@@ -76,6 +101,10 @@ final class Decoding {
         } catch (StoreException e) {
             if (!(e instanceof RecordFailure failure)) {
                 throw e;
+            }
+            if (screen != null) {
+                screen.stopped().put(range.lane(), e);
+                return Optional.empty();
             }
             end = failure.position();
         }

@@ -42,7 +42,8 @@ record NewRecords(
     /** Columns take more room than Avro does. */
     private static final int MOST_GROWTH = 4;
 
-    static NewRecords of(LogStore store, Table table, Block block, int fetches, Executor threads) {
+    static NewRecords of(
+            LogStore store, Table table, Block block, int fetches, Executor threads, Decoding.@Nullable Screen screen) {
         List<Integer> lanes = block.lanes().boxed().toList();
         List<List<Integer>> groups = Slices.of(lanes, lane -> 1, (lanes.size() - 1) / fetches + 1);
         List<BatchMemory> memory = groups.stream()
@@ -51,7 +52,7 @@ record NewRecords(
         try {
             List<CompletableFuture<NewRecords>> started = IntStream.range(0, groups.size())
                     .mapToObj(i -> CompletableFuture.supplyAsync(
-                            () -> of(store, table, table.source(block.source()), groups.get(i), memory.get(i)),
+                            () -> of(store, table, table.source(block.source()), groups.get(i), memory.get(i), screen),
                             i < groups.size() - 1 ? threads : Runnable::run))
                     .toList();
             // All end before their memory is given back.
@@ -84,18 +85,32 @@ record NewRecords(
         memory.forEach(BatchMemory::close);
     }
 
-    private static NewRecords of(LogStore store, Table table, Source log, List<Integer> lanes, BatchMemory memory) {
+    private static NewRecords of(
+            LogStore store,
+            Table table,
+            Source log,
+            List<Integer> lanes,
+            BatchMemory memory,
+            Decoding.@Nullable Screen screen) {
         LogTail tail = store.tail(log.lanes(), lanes, memory.bytes());
         List<DecodedRange> decoded;
         try {
-            decoded = Decoding.of(tail, Projection.all(table, log), MOST_GROWTH * memory.bytes());
-        } catch (StoreException forReadersAndTheRendererToReport) {
+            decoded = Decoding.of(tail, Projection.all(table, log), MOST_GROWTH * memory.bytes(), screen);
+        } catch (StoreException e) {
+            if (screen != null) {
+                throw e;
+            }
+            // Readers and the renderer will report it.
+
             decoded = List.of();
         }
         memory.resize(decoded.stream()
                 .flatMap(range -> range.batches().stream())
                 .mapToLong(Batch::heapBytes)
                 .sum());
-        return new NewRecords(tail.identity(), tail.grown(), decoded, tail.left(), List.of());
+        List<LaneRange> grown = tail.grown().stream()
+                .filter(range -> screen == null || !screen.stopped().containsKey(range.lane()))
+                .toList();
+        return new NewRecords(tail.identity(), grown, decoded, tail.left(), List.of());
     }
 }

@@ -95,11 +95,12 @@ public final class Publisher extends Worker {
         seats.resume();
         Publishing.Result result = publishing.round();
         seats.rest();
+        boolean more = publishing.hasMoreToScreen();
         if (result != Publishing.Result.PUBLISHED) {
             // Lanes that were added need a new claim too.
             endTurn();
         }
-        return result == Publishing.Result.LANES_ADDED;
+        return more || result == Publishing.Result.LANES_ADDED;
     }
 
     /** It takes no claim over. Another publisher lets go of what is not its share, and an operator's repair must keep its claim. */

@@ -2,6 +2,8 @@ package io.fedcat.workers.publish;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.LaneSet;
@@ -15,14 +17,21 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.cache.Block;
+import io.fedcat.stores.cache.Futures;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +69,9 @@ final class Publishing implements AutoCloseable {
     private final Consumer<Source> onBusyRound;
     private final Block block;
     private final Segments segments;
+    private final Screening screening;
     private boolean joined;
+    private boolean unscreened;
     private boolean busy;
     private boolean behind;
     private int fetches = 1;
@@ -86,6 +97,7 @@ final class Publishing implements AutoCloseable {
         this.onBusyRound = onBusyRound;
         this.block = new Block(source, lanes.first(), lanes.last());
         this.segments = segments;
+        this.screening = new Screening(context, source, turn.token());
     }
 
     long token() {
@@ -105,7 +117,13 @@ final class Publishing implements AutoCloseable {
         return behind;
     }
 
+    /** Whether records wait that only further rounds will publish, since each must be decoded first. */
+    boolean hasMoreToScreen() {
+        return unscreened;
+    }
+
     Result round() {
+        unscreened = false;
         turn.resume();
         Result result = publish(turn.table());
         turn.rest();
@@ -132,20 +150,22 @@ final class Publishing implements AutoCloseable {
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
         if (busy && now - checkedAtNanos < (behind ? CHECK_WHILE_BEHIND_EVERY : BUSY_FOR).toNanos()) {
-            return publishWithSegments(table) ? Result.PUBLISHED : Result.REFUSED;
+            return decodeAndPublish(table) ? Result.PUBLISHED : Result.REFUSED;
         }
         checkedAtNanos = now;
         LogStore store = context.stores().log(table, log);
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
-        busy = records <= MOST_DECODED
+        busy = (records <= MOST_DECODED || log.setsAside())
                 && (busy
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
         fetches = records > POSITIONS_PER_FETCH * NewRecords.MOST_FETCHES ? NewRecords.MOST_FETCHES : fetches;
-        boolean saved = busy ? publishWithSegments(table) : ranges.isEmpty() || commit(table, ranges, ends.identity());
+        boolean saved = busy || (log.setsAside() && records > 0)
+                ? decodeAndPublish(table)
+                : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
         int added = ends.end().size() - lanes;
         if (added == 0) {
             return saved ? Result.PUBLISHED : Result.REFUSED;
@@ -179,10 +199,23 @@ final class Publishing implements AutoCloseable {
                 && segments.areWorthTrying();
     }
 
-    private boolean publishWithSegments(Table table) {
+    private boolean decodeAndPublish(Table table) {
         Source log = table.source(source);
-        onBusyRound.accept(log);
-        NewRecords records = NewRecords.of(context.stores().log(table, log), table, block, fetches, Segments.THREADS);
+        if (busy) {
+            onBusyRound.accept(log);
+        }
+        Decoding.Screen screen = log.setsAside()
+                ? new Decoding.Screen(
+                        new SettingAside(context.stores(), table, source, turn.token()),
+                        new ConcurrentHashMap<>(),
+                        turn::noteProgress)
+                : null;
+        NewRecords records =
+                NewRecords.of(context.stores().log(table, log), table, block, fetches, Segments.THREADS, screen);
+        // Its files are written while the segments are.
+        CompletableFuture<Optional<Edit>> killing = CompletableFuture.supplyAsync(
+                () -> screen == null ? Optional.empty() : editOf(table, screen),
+                screen != null && busy ? Segments.THREADS : Runnable::run);
         // A few lanes stop short in most rounds, wherever a broker begins a new file.
         behind = records.left() > records.positions() / 8;
         if (behind) {
@@ -191,7 +224,7 @@ final class Publishing implements AutoCloseable {
             fetches--;
         }
         Runnable onPublished = () -> {};
-        if (records.positions() > 0) {
+        if (busy && records.positions() > 0) {
             onPublished = segments.write(table, block, records);
         } else {
             records.close();
@@ -199,24 +232,44 @@ final class Publishing implements AutoCloseable {
         if (behind || context.segmenting().writes(records.positions())) {
             largeAtNanos = System.nanoTime();
         }
-        boolean saved = records.grown().isEmpty() || commit(table, records.grown(), records.identity());
+        boolean saved =
+                records.grown().isEmpty() || commit(table, records.grown(), records.identity(), Futures.await(killing));
         if (saved) {
             onPublished.run();
         }
+        if (screen != null) {
+            if (!saved || Futures.await(killing).isEmpty()) {
+                screen.bad().abandon();
+            }
+            screen.stopped().values().stream().findAny().ifPresent(why -> {
+                throw new StoreException(
+                        "%d lanes of '%s' are not published, for a record that may be sound"
+                                .formatted(screen.stopped().size(), source),
+                        why);
+            });
+            unscreened = saved && records.positions() > 0 && (busy ? behind : records.left() > 0);
+        }
         return saved;
+    }
+
+    private Optional<Edit> editOf(Table table, Decoding.Screen screen) {
+        DeadSet bad = screen.bad().save().inLanes(lane -> !screen.stopped().containsKey(lane));
+        return bad.isEmpty() ? Optional.empty() : Optional.of(screening.edit(table, bad));
     }
 
     private static long positions(List<LaneRange> ranges) {
         return ranges.stream().mapToLong(LaneRange::length).sum();
     }
 
-    private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity) {
+    private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity, Optional<Edit> killing) {
         long records = positions(ranges);
         String what = records + " positions";
         turn.report(Step.STAGED, records, what);
         Publish publish =
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
-        return isSaved(turn.commit(List.of(publish), Step.PUBLISHED, records, what));
+        List<Change> changes = new ArrayList<>(List.of(publish));
+        killing.ifPresent(changes::add);
+        return isSaved(turn.commit(changes, Step.PUBLISHED, records, what));
     }
 
     /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */

@@ -195,6 +195,12 @@ final class Leftovers {
             return;
         }
         FileStore store = stores.files(table, source);
+        int ofBadRecords = store.badRecords().names().size();
+        if (ofBadRecords > 0) {
+            unreachable.add(
+                    "%d files of '%s' hold bad records, which no statement can match. To erase them: fedcat bad-records %s --move-to FILE"
+                            .formatted(ofBadRecords, source.name(), table.name()));
+        }
         // A file that could not be read may have been half written, or have gone since. So it gets a second look.
         Set<String> suspects = store.everyFileOfRows().stream()
                 .filter(path -> look(store, path) != Found.NONE)

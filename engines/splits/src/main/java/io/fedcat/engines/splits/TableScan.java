@@ -18,7 +18,6 @@ import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.dead.PastDeadMisfits;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.OriginColumns;
@@ -219,20 +218,17 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             return readCached(stores, cached);
         }
         Source source = table.source(split.source());
-        Projection projection = Projection.of(table, source, columns);
+        Projection projection = stores.deadRows().pastDeadMisfits(table, Projection.of(table, source, columns));
         if (split instanceof Split.OfFile ofFile) {
             return stores.files(table, source).batches(ofFile.file(), projection);
         }
         if (split instanceof Split.OfLanes lanes) {
             Function<LaneRange, BatchReader> fetched =
                     stores.lanes(table, source).prefetch(lanes.ranges(), projection);
-            return BatchReader.concat(
-                    lanes.ranges(),
-                    range -> PastDeadMisfits.of(stores, table, projection, range, fetched.apply(range)));
+            return BatchReader.concat(lanes.ranges(), fetched);
         }
         LaneRange range = ((Split.OfLane) split).range();
-        return PastDeadMisfits.of(
-                stores, table, projection, range, stores.lanes(table, source).batches(range, projection));
+        return stores.lanes(table, source).batches(range, projection);
     }
 
     /** For an engine's own reader of Parquet, which must find each column by its {@link #fieldId}. */

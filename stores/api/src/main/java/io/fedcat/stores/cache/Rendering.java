@@ -165,7 +165,7 @@ final class Rendering {
 
     /** The store may fetch short ranges together, within a limit in bytes. All else is streamed when its turn comes. */
     private Function<LaneRange, BatchReader> reader(Source source, List<LaneRange> ranges) {
-        Projection columns = Projection.all(table, source);
+        Projection columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .toList();

@@ -9,6 +9,9 @@ public interface DeadFiles {
     /** Writes a durable file, and reads it back. The set must not be empty. */
     DeadFile write(long token, DeadSet origins);
 
+    /** The same, for a file that {@linkplain DeadFile#wasScreened was screened}. */
+    DeadFile writeScreened(long token, DeadSet origins);
+
     /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
     DeadSet read(DeadFile file);
 

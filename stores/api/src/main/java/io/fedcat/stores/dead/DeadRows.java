@@ -10,6 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,14 @@ public final class DeadRows {
      */
     public DeadSet of(Table table) {
         return of(table, table.edits().dead());
+    }
+
+    /** The same columns, whose readers pass over a log's records that cannot be decoded, if those are dead. */
+    public Projection pastDeadMisfits(Table table, Projection columns) {
+        return columns.kind() != SourceKind.LOG || table.edits().dead().isEmpty()
+                ? columns
+                : columns.asking(
+                        (lane, position, why, raw) -> of(table).contains(new Origin(columns.source(), lane, position)));
     }
 
     /** The origins in some of the table's dead files. */

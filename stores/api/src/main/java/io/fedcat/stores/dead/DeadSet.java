@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -203,6 +204,12 @@ public final class DeadSet {
             }
         });
         return new DeadSet(copied);
+    }
+
+    public DeadSet inLanes(IntPredicate lanes) {
+        NavigableMap<Block, RoaringBitmap> some = new TreeMap<>(blocks);
+        some.keySet().removeIf(block -> !lanes.test(block.lane));
+        return new DeadSet(some);
     }
 
     public long heapBytes() {

@@ -9,6 +9,8 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RowTooLongException;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class Projection {
     public static final Object IN_BATCH = new Object();
 
     private final String stampPrefix;
+    private final TableName table;
     private final long schemaId;
     private final String source;
     private final SourceKind kind;
@@ -45,8 +48,11 @@ public final class Projection {
     /** Threads may race to set it, since any of their immutable values will do. */
     private @Nullable JsonRecords json;
 
+    private final Undecodable undecodable;
+
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
         this.stampPrefix = Stamp.prefix(table.catalogId(), table.id());
+        this.table = table.name();
         this.schemaId = table.schema().id();
         this.source = source.name();
         this.kind = source.kind();
@@ -60,12 +66,14 @@ public final class Projection {
                         .toList()
                 : List.of();
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
+        this.undecodable = Undecodable.STOP;
         this.types = columns.stream().map(Column::type).toList();
     }
 
     /** For {@link #inKey}. */
     private Projection(Projection whole, List<Integer> some) {
         this.stampPrefix = whole.stampPrefix;
+        this.table = whole.table;
         this.schemaId = whole.schemaId;
         this.source = whole.source;
         this.kind = whole.kind;
@@ -81,7 +89,25 @@ public final class Projection {
                 .map(field -> new LogField(LogField.Part.VALUE, field.path(), field.format()))
                 .toList();
         this.firstPositions = new FirstPositions(MarkChain.NONE, fields);
+        this.undecodable = Undecodable.STOP;
         this.types = columns.stream().map(Column::type).toList();
+    }
+
+    private Projection(Projection same, Undecodable undecodable) {
+        this.stampPrefix = same.stampPrefix;
+        this.table = same.table;
+        this.schemaId = same.schemaId;
+        this.source = same.source;
+        this.kind = same.kind;
+        this.attached = same.attached;
+        this.mayHaveDeadRows = same.mayHaveDeadRows;
+        this.columns = same.columns;
+        this.fields = same.fields;
+        this.logFields = same.logFields;
+        this.firstPositions = same.firstPositions;
+        this.types = same.types;
+        this.json = same.json();
+        this.undecodable = undecodable;
     }
 
     /** Every column, in the schema's order. */
@@ -118,6 +144,15 @@ public final class Projection {
     public static Projection ofIngested(Table table, Source log) {
         Column whole = new Column(0, Stamp.KEY, ColumnType.of(ColumnType.Kind.STRING), false);
         return new Projection(table, log, List.of(whole), List.of(WHOLE_RECORD));
+    }
+
+    /** The same columns of a log, whose readers ask before they fail on a record. */
+    public Projection asking(Undecodable whether) {
+        return new Projection(this, whether);
+    }
+
+    public Undecodable undecodable() {
+        return undecodable;
     }
 
     public long schemaId() {
@@ -286,7 +321,9 @@ public final class Projection {
     }
 
     public MisfitException misfit(int lane, long position, String reason) {
-        return new MisfitException(source, lane, position, reason);
+        return kind == SourceKind.LOG
+                ? MisfitException.inLog(table, source, lane, position, reason)
+                : new MisfitException(source, lane, position, reason);
     }
 
     RowTooLongException tooLong(int lane, long position) {

@@ -25,9 +25,18 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public DeadFile write(long token, DeadSet origins) {
+        return write(token, origins, "");
+    }
+
+    @Override
+    public DeadFile writeScreened(long token, DeadSet origins) {
+        return write(token, origins, DeadFile.SCREENED);
+    }
+
+    private DeadFile write(long token, DeadSet origins, String kind) {
         admit.accept(token);
         byte[] bytes = origins.encode();
-        String path = layout.newMetadataFile(token, suffixOf(bytes));
+        String path = layout.newMetadataFile(token, kind + suffixOf(bytes));
         try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
             out.write(bytes);
         } catch (IOException | RuntimeException e) {

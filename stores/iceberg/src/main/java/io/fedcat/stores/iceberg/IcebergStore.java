@@ -13,6 +13,7 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
+import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Slices;
@@ -414,6 +415,9 @@ final class IcebergStore implements FileStore {
             }
             // They go first, or a pass that is cut short would leave fewer rows than were confirmed.
             confirmations.deleteUpTo(source.lastToken());
+            badRecords().names().stream()
+                    .filter(name -> FileToken.of(name).orElse(Long.MAX_VALUE) <= source.lastToken())
+                    .forEach(badRecords()::delete);
             return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
                     + cache.deleteBelow(source.version());
         });
@@ -663,5 +667,10 @@ final class IcebergStore implements FileStore {
             // Each FileIO has exceptions of its own.
             throw new StoreException("could not " + verb + " " + layout.home(), e);
         }
+    }
+
+    @Override
+    public BadRecordFiles badRecords() {
+        return new IcebergBadRecords(deadFiles.io(), deadFiles.layout(), deadFiles.admit());
     }
 }

@@ -128,6 +128,17 @@ final class Layout {
         return board() + name;
     }
 
+    String badRecords() {
+        return home + "/bad-records/";
+    }
+
+    String newBadRecords(long token, String suffix) {
+        if (isLocal) {
+            create(List.of(badRecords()));
+        }
+        return badRecords() + newName(token, suffix);
+    }
+
     String confirmations() {
         return home + "/confirmed/";
     }

@@ -1,5 +1,8 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.bad.RawRecord;
+import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,17 @@ interface KafkaRecord {
 
     /** The value of the last header of this name. */
     byte @Nullable [] header(String name);
+
+    List<RawRecord.Header> headers();
+
+    default RawRecord raw() {
+        byte[] array = valueArray();
+        return new RawRecord(
+                key(),
+                array == null ? null : Arrays.copyOfRange(array, valueStart(), valueStart() + valueLength()),
+                headers(),
+                timestampMs());
+    }
 
     /** One that a consumer gave. */
     record Consumed(ConsumerRecord<byte[], byte[]> record) implements KafkaRecord {
@@ -62,6 +76,13 @@ interface KafkaRecord {
         @Override
         public byte @Nullable [] key() {
             return record.key();
+        }
+
+        @Override
+        public List<RawRecord.Header> headers() {
+            return Arrays.stream(record.headers().toArray())
+                    .map(header -> new RawRecord.Header(header.key(), header.value()))
+                    .toList();
         }
 
         @Override

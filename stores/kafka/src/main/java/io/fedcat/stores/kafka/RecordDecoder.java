@@ -3,6 +3,7 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
@@ -96,6 +97,10 @@ final class RecordDecoder {
         } else {
             json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
         }
+    }
+
+    Undecodable undecodable() {
+        return columns.undecodable();
     }
 
     boolean namesASchema(KafkaRecord record, byte[] bytes) {

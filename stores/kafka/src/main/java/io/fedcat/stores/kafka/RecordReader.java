@@ -1,5 +1,7 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.function.Consumer;
@@ -33,7 +35,13 @@ final class RecordReader implements BatchReader.Filler {
         if (record == null) {
             return false;
         }
-        decoder.decode(record, batch);
+        try {
+            decoder.decode(record, batch);
+        } catch (MisfitException | UnreadableRecordException e) {
+            if (!decoder.undecodable().passesOver(record.lane(), record.offset(), e, record::raw)) {
+                throw e;
+            }
+        }
         record = null;
         return true;
     }

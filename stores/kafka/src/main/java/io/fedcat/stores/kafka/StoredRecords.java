@@ -3,9 +3,11 @@ package io.fedcat.stores.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.error.UnreadableRecordException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -120,6 +122,22 @@ final class StoredRecords implements KafkaRecord {
             }
         }
         return copyOf(start, length);
+    }
+
+    @Override
+    public List<RawRecord.Header> headers() {
+        ByteBuffer rest = in.duplicate().position(headersStart);
+        List<RawRecord.Header> all = new ArrayList<>();
+        for (int i = 0; i < headers; i++) {
+            byte[] name = copyField(rest);
+            all.add(new RawRecord.Header(name == null ? "" : new String(name, UTF_8), copyField(rest)));
+        }
+        return all;
+    }
+
+    private byte @Nullable [] copyField(ByteBuffer from) {
+        int length = skipField(from);
+        return copyOf(from.position() - length, length);
     }
 
     private void readFields() {

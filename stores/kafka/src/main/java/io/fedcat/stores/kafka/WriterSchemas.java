@@ -36,6 +36,9 @@ final class WriterSchemas {
     private static final String REGISTRY = "schema.registry.url";
     private static final String REGISTRY_LOGIN = "basic.auth.user.info";
     private static final String DIRECTORY = "avro.schema.directory";
+    /** As either place, it says that no producer names a schema there. A record that seems to is then a bad one. */
+    private static final String NONE = "none";
+
     private static final int TIMEOUT_MS = 30_000;
     private static final int MAX_REFERENCES = 1000;
 
@@ -65,6 +68,9 @@ final class WriterSchemas {
     }
 
     Optional<WriterSchema> registered(SchemaName.Registered name) {
+        if (NONE.equals(settings.get(REGISTRY))) {
+            return Optional.empty();
+        }
         WriterSchema known = byName.get(name);
         return known == null
                 ? fetch(name.path())
@@ -166,6 +172,9 @@ final class WriterSchemas {
 
     /** The directory's schemas as they are now. */
     Map<Long, Schema> byFingerprint() {
+        if (NONE.equals(settings.get(DIRECTORY))) {
+            return Map.of();
+        }
         Path directory = Path.of(required(DIRECTORY));
         try {
             Map<Path, String> texts = new TreeMap<>();
@@ -189,7 +198,8 @@ final class WriterSchemas {
         String value = settings.get(setting);
         if (value == null) {
             throw new StoreException(
-                    "expected the setting %s, since a record names its schema; found none".formatted(setting));
+                    "expected the setting %s, since a record names its schema; found none. If no record should, set it to 'none'"
+                            .formatted(setting));
         }
         return value;
     }

@@ -261,7 +261,7 @@ final class LocalLog implements LogStore {
         if (range.length() > 0) {
             requireSameLog();
         }
-        RangeReader records = new RangeReader(lane(range.lane()), range, columns.json(), () -> {
+        RangeReader records = new RangeReader(lane(range.lane()), range, columns, () -> {
             requireSameLog();
             requireMark(range.lane(), range.revision());
         });

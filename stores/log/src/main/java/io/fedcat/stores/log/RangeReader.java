@@ -1,16 +1,22 @@
 package io.fedcat.stores.log;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.DamagedRecordException;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.JsonRecords;
+import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range a frame at a time. This log has no gaps, so every position must be found. */
@@ -18,6 +24,7 @@ final class RangeReader implements BatchReader.Filler {
     private final Lane lane;
     private final LaneRange range;
     private final JsonRecords format;
+    private final Undecodable undecodable;
 
     private final Runnable requireSameLog;
     private long position;
@@ -28,11 +35,12 @@ final class RangeReader implements BatchReader.Filler {
     private @Nullable FrameRecords records;
 
     /** @param requireSameLog is run once a file is open, so that the file is known to be of the log that was published */
-    RangeReader(Lane lane, LaneRange range, JsonRecords format, Runnable requireSameLog) {
+    RangeReader(Lane lane, LaneRange range, Projection columns, Runnable requireSameLog) {
         this.requireSameLog = requireSameLog;
         this.lane = lane;
         this.range = range;
-        this.format = format;
+        this.format = columns.json();
+        this.undecodable = columns.undecodable();
         this.position = range.from();
     }
 
@@ -47,7 +55,13 @@ final class RangeReader implements BatchReader.Filler {
             }
             ByteBuffer record = records.peek();
             // Decoded before moving on, so that a record that does not fit cannot be skipped by asking again.
-            format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
+            try {
+                format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
+            } catch (MisfitException e) {
+                if (!undecodable.passesOver(range.lane(), position, e, () -> copyOf(record))) {
+                    throw e;
+                }
+            }
             records.skip();
             position++;
             return true;
@@ -56,6 +70,14 @@ final class RangeReader implements BatchReader.Filler {
         } catch (IOException e) {
             throw new StoreException("could not read " + lane, e);
         }
+    }
+
+    private static RawRecord copyOf(ByteBuffer record) {
+        return new RawRecord(
+                null,
+                Arrays.copyOfRange(record.array(), record.arrayOffset(), record.arrayOffset() + record.remaining()),
+                List.of(),
+                -1);
     }
 
     private FrameRecords advance() throws IOException {

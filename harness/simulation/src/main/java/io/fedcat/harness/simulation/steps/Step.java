@@ -25,6 +25,7 @@ public interface Step {
                 new IngestFile(),
                 new Produce(),
                 new BusyLog(),
+                new ProduceBadRecords(),
                 new Correct(),
                 new EditRows(),
                 new Fold(),

@@ -1,0 +1,23 @@
+package io.fedcat.stores.bad;
+
+import java.util.List;
+
+/**
+ * The files in which a file store keeps its table's bad records. No cut names them, and no collector frees them while the table has
+ * the store. A file is written before its records' positions die, so one may have records that are not dead, or that another has too.
+ */
+public interface BadRecordFiles {
+    /**
+     * Writes a durable file, reads it back, and gives its name.
+     *
+     * @param records {@code count} of them, as {@link BadRecord#write} gave them
+     */
+    String write(long token, int count, byte[] records);
+
+    List<String> names();
+
+    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
+    List<BadRecord> read(String name);
+
+    void delete(String name);
+}

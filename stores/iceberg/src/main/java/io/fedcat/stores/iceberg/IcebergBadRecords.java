@@ -1,0 +1,86 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.stores.bad.BadRecord;
+import io.fedcat.stores.bad.BadRecordFiles;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/** Bad records lie in {@code bad-records/tTOKEN-RANDOM-COUNT.gz}. The format's own checksum guards them. */
+record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements BadRecordFiles {
+    private static final Pattern COUNT = Pattern.compile("-([0-9]{1,9})\\.gz$");
+
+    @Override
+    public String write(long token, int count, byte[] records) {
+        admit.accept(token);
+        String path = layout.newBadRecords(token, "-" + count + ".gz");
+        try (OutputStream file = io.newOutputFile(path).createOrOverwrite();
+                OutputStream out = new QuickGzip(file)) {
+            out.write(records);
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not write " + path, e);
+        }
+        if (!Arrays.equals(bytesOf(path), records)) {
+            throw new StoreException("expected %s to hold what was written; found other bytes".formatted(path));
+        }
+        return Layout.nameOf(path);
+    }
+
+    @Override
+    public List<String> names() {
+        return new DataFileCensus(io, layout)
+                .namesIn(layout.badRecords()).stream()
+                        .filter(COUNT.asPredicate())
+                        .sorted()
+                        .toList();
+    }
+
+    @Override
+    public List<BadRecord> read(String name) {
+        int count = Integer.parseInt(
+                COUNT.matcher(name).results().findFirst().orElseThrow().group(1));
+        ByteReader in = new ByteReader(bytesOf(layout.badRecords() + name));
+        return Stream.generate(() -> BadRecord.read(in)).limit(count).toList();
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            io.deleteFile(layout.badRecords() + name);
+        } catch (RuntimeException e) {
+            throw new StoreException("could not delete " + layout.badRecords() + name, e);
+        }
+    }
+
+    private byte[] bytesOf(String path) {
+        try (InputStream file = io.newInputFile(path).newStream();
+                InputStream in = new GZIPInputStream(file, QuickGzip.BUFFER_BYTES)) {
+            return new HeapBudget(path).readAll(in);
+        } catch (IOException | RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new MissingDataException("could not read the bad records in " + path, e);
+        }
+    }
+
+    private static final class QuickGzip extends GZIPOutputStream {
+        static final int BUFFER_BYTES = 64 << 10;
+
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, BUFFER_BYTES);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.fedcat.workers.bad;
+
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.bad.BadRecord;
+import io.fedcat.stores.bad.BadRecordFiles;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.turn.TableClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** The bad records that a table had set aside at one moment. */
+public final class KeptBadRecords {
+    private final Set<Long> liveTokens;
+    private final Table table;
+    private final DeadSet dead;
+    private final BadRecordFiles files;
+    private final List<String> names;
+    private final List<String> settled = new ArrayList<>();
+
+    public KeptBadRecords(WorkerContext context) {
+        TableClient catalog = new TableClient(context);
+        Table first = catalog.table();
+        this.files = context.stores().files(first, Editor.homeOf(first)).badRecords();
+        // In this order, a listed file's writer either is still live, or has saved all that it ever will before the
+        // cut.
+        this.names = files.names();
+        this.liveTokens = catalog.claims().stream().map(Claim::token).collect(Collectors.toSet());
+        this.table = catalog.table();
+        this.dead = context.stores().deadRows().of(table);
+    }
+
+    /**
+     * Passes on each record once, and returns their number.
+     *
+     * @param onUnreadable is told of each file that cannot be read. The others are read all the same.
+     */
+    public long forEach(Consumer<BadRecord> action, Consumer<MissingDataException> onUnreadable) {
+        DeadSet.Builder seen = new DeadSet.Builder();
+        for (String name : names) {
+            List<BadRecord> all;
+            try {
+                all = files.read(name);
+            } catch (MissingDataException e) {
+                if (!isUnderWay(name)) {
+                    onUnreadable.accept(e);
+                }
+                continue;
+            }
+            List<BadRecord> saved = all.stream()
+                    .filter(record -> dead.contains(record.origin()))
+                    .toList();
+            for (BadRecord record : saved) {
+                if (seen.add(record.origin())) {
+                    action.accept(record);
+                }
+            }
+            // What was set aside after the backup of a restored table may have no other copy.
+            if (saved.size() == all.size() || (!isUnderWay(name) && tokenOf(name) >= table.restoredAt())) {
+                settled.add(name);
+            }
+        }
+        return seen.build().size();
+    }
+
+    /** Deletes the files whose records {@link #forEach} has passed on, and those of commits that were never saved. */
+    public void discard() {
+        settled.forEach(files::delete);
+        settled.clear();
+    }
+
+    private boolean isUnderWay(String name) {
+        return liveTokens.contains(tokenOf(name));
+    }
+
+    private static long tokenOf(String name) {
+        return FileToken.of(name).orElse(0);
+    }
+}

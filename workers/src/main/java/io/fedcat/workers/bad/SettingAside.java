@@ -1,0 +1,106 @@
+package io.fedcat.workers.bad;
+
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.bad.BadRecord;
+import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RowTooLongException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Origin;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/**
+ * Gathers the bad records that readers of a log meet, and keeps them in the table's file store. It is for one commit, which
+ * must kill their origins. Any number of threads may read.
+ */
+public final class SettingAside implements Undecodable {
+    private static final int BYTES_PER_FILE = 4 << 20;
+
+    private final Stores stores;
+    private final Table table;
+    private final String log;
+    private final long token;
+    private final DeadSet.Builder origins = new DeadSet.Builder();
+    private final Queue<String> written = new ConcurrentLinkedQueue<>();
+    private ByteWriter waiting = new ByteWriter();
+    private int count;
+
+    private record Full(int count, ByteWriter records) {}
+
+    /** @param token of the claim under which the commit will be made */
+    public SettingAside(Stores stores, Table table, String log, long token) {
+        this.stores = stores;
+        this.table = table;
+        this.log = log;
+        this.token = token;
+    }
+
+    /** A record that is too long for this heap, or whose schema cannot be fetched now, may be a sound row. */
+    public static boolean isBad(StoreException why) {
+        return why instanceof MisfitException && !(why instanceof RowTooLongException);
+    }
+
+    @Override
+    public boolean passesOver(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
+        if (!isBad(why)) {
+            return false;
+        }
+        add(new BadRecord(new Origin(log, lane, position), ((MisfitException) why).reason(), raw.get()));
+        return true;
+    }
+
+    public void add(BadRecord record) {
+        gather(record).ifPresent(this::write);
+    }
+
+    /** Makes all of them durable, and gives their origins. Call it once, after the reading. */
+    public DeadSet save() {
+        if (count > 0) {
+            write(take());
+        }
+        return origins.build();
+    }
+
+    /** For a commit that was refused. */
+    public void abandon() {
+        written.forEach(name -> store().badRecords().delete(name));
+    }
+
+    private synchronized Optional<Full> gather(BadRecord record) {
+        if (origins.add(record.origin())) {
+            record.write(waiting);
+            count++;
+        }
+        return waiting.size() >= BYTES_PER_FILE ? Optional.of(take()) : Optional.empty();
+    }
+
+    private Full take() {
+        Full full = new Full(count, waiting);
+        waiting = new ByteWriter();
+        count = 0;
+        return full;
+    }
+
+    private void write(Full full) {
+        if (written.isEmpty()) {
+            // An empty mount point would take the files, and every query would then fail.
+            Source home = table.editStore().orElseThrow();
+            stores.requireMarker(table, home);
+            store().requireSameStore(home.files());
+        }
+        written.add(store().badRecords().write(token, full.count, full.records.toArray()));
+    }
+
+    private FileStore store() {
+        return stores.files(table, table.editStore().orElseThrow());
+    }
+}

@@ -1,0 +1,74 @@
+package io.fedcat.workers.bad;
+
+import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SetBadRecords;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.BadRecords;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
+import java.util.List;
+
+/** Makes a table's logs set bad records aside from now on, and sets aside those that they have published already. */
+public final class Sweep {
+    private Sweep() {}
+
+    /** Returns how many it found. */
+    public static long run(WorkerContext context) {
+        TableClient catalog = new TableClient(context);
+        long found = 0;
+        for (Source log : catalog.table().sources()) {
+            if (log.kind() == SourceKind.LOG) {
+                if (!log.setsAside()) {
+                    catalog.save(List.of(new SetBadRecords(
+                            context.table(), catalog.table().schema().id(), log.name(), BadRecords.SET_ASIDE)));
+                }
+                try (Turn turn =
+                        Turn.await(context, Editor.homeOf(catalog.table()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
+                    found += sweep(context.stores(), turn, log.name());
+                }
+            }
+        }
+        return found;
+    }
+
+    private static long sweep(Stores stores, Turn turn, String name) {
+        Table table = turn.table();
+        Source log = table.source(name);
+        DeadSet dead = stores.deadRows().of(table);
+        SettingAside bad = new SettingAside(stores, table, name, turn.token());
+        Projection columns = Projection.all(table, log)
+                .asking((lane, position, why, raw) ->
+                        dead.contains(new Origin(name, lane, position)) || bad.passesOver(lane, position, why, raw));
+        for (int lane = 0; lane < log.lanes().count(); lane++) {
+            try (BatchReader rows = stores.log(table, log).batches(LaneRange.shownBy(log, lane), columns)) {
+                while (rows.next() != null) {
+                    turn.noteProgress();
+                }
+            }
+        }
+        DeadSet killed = bad.save();
+        if (!killed.isEmpty()) {
+            Edit edit = StagedEdit.of(stores, table, turn.token(), killed, List.of(), 0);
+            turn.commit(List.of(edit), killed.size(), killed.size() + " bad records")
+                    .ifPresent(refusal -> {
+                        bad.abandon();
+                        throw new CatalogException(refusal);
+                    });
+        }
+        return killed.size();
+    }
+}

@@ -1,0 +1,148 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.engines.verify.Verifier;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.bad.KeptBadRecords;
+import io.fedcat.workers.bad.Sweep;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.purge.Purge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BadRecordsIT extends OnOneTable {
+    private static final List<String> BAD =
+            List.of("not JSON", "{\"status\": \"half read\", \"id\": \"seven\"}", "{\"status\": \"no key\"}", "");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAreKeptAndChangeNoRow(boolean withSegments) {
+        shipments.ingest(LOG, 10);
+        assertThat(Sweep.run(shipments.context("operator"))).isZero();
+        WorkerContext context =
+                shipments.context("publisher").withSegmenting(withSegments ? Segmenting.ALWAYS : Segmenting.NEVER);
+        for (int round = 0; round < 8; round++) {
+            shipments.produce(20);
+            append(BAD);
+            shipments.produce(20);
+            try (Publisher publisher = new Publisher(context, LOG, Duration.ZERO)) {
+                publisher.round();
+            }
+            assertSound();
+        }
+        assertThat(shipments.table().edits().setAside()).isEqualTo(32);
+        assertThat(shipments.table().edits().count()).isZero();
+        assertThat(shipments.table().edits().dead())
+                .as("later publishers absorb earlier ones' files")
+                .hasSizeLessThan(4);
+
+        shipments.move(LOG, FILES);
+        shipments.collect();
+        assertSound();
+        Table table = shipments.table();
+        assertThat(shipments.stores().log(table, table.source(LOG)).kept()).isEmpty();
+        assertThat(new Purge(context).round().unreachable()).anyMatch(what -> what.contains("hold bad records"));
+        KeptBadRecords kept = new KeptBadRecords(context);
+        assertThat(valuesOf(kept)).hasSize(32).containsAll(BAD);
+
+        append(List.of("later"));
+        shipments.ingest(LOG, 10);
+        kept.discard();
+        assertThat(valuesOf(new KeptBadRecords(context))).containsExactly("later");
+        assertSound();
+    }
+
+    @Test
+    void theErrorNamesTheCommandThatGoesOn() {
+        shipments.produce(20);
+        append(BAD);
+        shipments.ingest(LOG, 20);
+        assertThatThrownBy(shipments::assertExact)
+                .hasMessageContaining("of lane 0 of 'log'")
+                .hasMessageContaining("fedcat bad-records " + shipments.name() + " --set-aside");
+
+        assertThat(Sweep.run(shipments.context("operator"))).isEqualTo(BAD.size());
+        assertThat(Sweep.run(shipments.context("operator"))).isZero();
+        assertSound();
+        shipments.moveEverythingToFiles();
+        assertSound();
+        assertThat(valuesOf(new KeptBadRecords(shipments.context("operator")))).isEqualTo(BAD);
+    }
+
+    @Test
+    void aFloodFillsSeveralFilesAndLosesNone() {
+        Sweep.run(shipments.context("operator"));
+        List<String> flood =
+                IntStream.range(0, 10_000).mapToObj(i -> i + "x".repeat(1000)).toList();
+        append(flood);
+        shipments.ingest(LOG, 20);
+        assertSound();
+        assertThat(valuesOf(new KeptBadRecords(shipments.context("operator"))).stream()
+                        .sorted()
+                        .toList())
+                .isEqualTo(flood.stream().sorted().toList());
+    }
+
+    @Test
+    void aPublisherAndAStatementDoNotRefuseEachOther() {
+        Sweep.run(shipments.context("operator"));
+        append(List.of("first"));
+        shipments.ingest(LOG, 20);
+        List<Step> steps = new ArrayList<>();
+        Correction deletion = Correction.deletion(Map.of("id", 3L));
+        WorkerContext overtaken = shipments.context("editor", event -> {
+            steps.add(event.step());
+            if (event.step() == Step.STAGED && !steps.contains(Step.REFUSED)) {
+                append(BAD);
+                shipments.ingest(LOG, 20);
+            }
+        });
+        assertThat(new TableCorrector(overtaken, null).apply(List.of(deletion))).isEmpty();
+        shipments.expectApplied(deletion);
+        assertThat(steps).containsOnlyOnce(Step.STAGED);
+        assertSound();
+    }
+
+    private void append(List<String> values) {
+        Table table = shipments.table();
+        shipments
+                .stores()
+                .log(table, table.source(LOG))
+                .append(0, values.stream().map(value -> value.getBytes(UTF_8)).toList());
+    }
+
+    private static List<String> valuesOf(KeptBadRecords kept) {
+        List<String> values = new ArrayList<>();
+        kept.forEach(record -> values.add(new String(requireNonNull(record.raw().value()), UTF_8)), why -> {
+            throw why;
+        });
+        return values;
+    }
+
+    private void assertSound() {
+        shipments.assertExact();
+        assertThat(Verifier.verify(
+                                shipments.stores(),
+                                shipments.table(),
+                                Verifier.LanesBegin.AT_ZERO,
+                                shipments.client().rowCounts(shipments.name()).join())
+                        .findings())
+                .isEmpty();
+    }
+}
