@@ -1,5 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
+import io.fedcat.model.table.BadRecords;
 import static io.fedcat.harness.engines.differential.Samples.pick;
 import static io.fedcat.harness.engines.differential.TableModel.KEY;
 import static io.fedcat.model.table.SourceKind.FILES;
@@ -270,7 +271,7 @@ final class TestedTable implements AutoCloseable {
             sources.add(SourceSpec.log("log", home.resolve("log").toString(), LANES));
             sources.add(SourceSpec.rows("rows", home.resolve("rows").toString(), LANES));
         }
-        sources.add(SourceSpec.files("files", files));
+        sources.add(SourceSpec.files("files", files)); if (setup == Setup.AVRO_ON_DISK || setup == Setup.BEHIND_THE_FRONT) { sources.replaceAll(source -> source.kind() == LOG ? source.with(BadRecords.SET_ASIDE) : source); }
         commit(new CreateTable(TableName.parse(name), columns, sources));
         if (setup.usesServers()) {
             fedcat.run("table", "trim", name, "--yes");

@@ -1,5 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
+import java.util.Arrays;
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Writes to a Kafka topic in transactions. It aborts a copy of half of each batch first, and sends a tombstone. No query may ever show those. */
+/** Writes to a Kafka topic in transactions. It aborts a copy of half of each batch first, and sends a tombstone, and bad records if the table sets them aside. No query may ever show those. */
 final class TopicProducer implements AutoCloseable {
     private final String topic;
     private final RecordFormat format;
@@ -46,7 +47,7 @@ final class TopicProducer implements AutoCloseable {
         producer.abortTransaction();
 
         producer.beginTransaction();
-        send(partition, Collections.singletonList(null));
+        send(partition, Collections.singletonList(null)); if (table.source("log").setsAside()) { send(partition, rows.stream().limit(3).map(encoder).map(whole -> Arrays.copyOf(whole, whole.length - 1)).toList()); }
         long end = send(partition, rows.stream().map(encoder).toList());
         producer.commitTransaction();
         return end;

@@ -175,13 +175,12 @@ final class Deployment {
         }
         definition.append("""
                 sources:
-                  - {name: log, kind: log, lanes: %s, location: "%s?trim=true", move: {to: %s, leave: %ss, every: 30s}}
+                  - {name: log, kind: log, lanes: %s, location: "%s?trim=true",%s move: {to: %s, leave: %ss, every: 30s}}
                   - {name: rows, kind: rows, lanes: 16, location: "%s/postgres", move: {to: files, leave: %ss, every: 30s}}
                   - {name: files, kind: files, location: "%s/events"}
                 """.formatted(
                         Timetable.PARTITIONS,
-                        topic,
-                        traffic.route,
+                        topic, traffic.badPercent > 0 ? " bad_records: set_aside," : "", traffic.route,
                         options.leaveSeconds,
                         postgres.location(),
                         4 * options.leaveSeconds,

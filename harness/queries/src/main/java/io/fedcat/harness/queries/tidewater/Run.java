@@ -62,7 +62,7 @@ final class Run {
         Trimming.permit(context, Deployment.LOG, holders -> true);
 
         timetable = new Timetable(plan.traffic, Instant.now().plus(HEAD_START).truncatedTo(ChronoUnit.MILLIS));
-        ledger = new Ledger(plan.traffic.seed, timetable);
+        ledger = new Ledger(plan.traffic.seed, timetable, plan.traffic.badPercent);
         measured = new Window(plan.warmUpSeconds * 1000L, (plan.warmUpSeconds + plan.seconds) * 1000L);
         cuts = new Cuts(catalog, plan.traffic);
         feed = new Feed(ledger, logbook);
