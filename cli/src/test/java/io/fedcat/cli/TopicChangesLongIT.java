@@ -537,4 +537,40 @@ class TopicChangesLongIT extends OnALog {
         run("commit -f", lie).text();
         run("claim release " + token).text();
     }
+
+    @Test
+    void badRecordsAreSetAsideWithTheirKeysAndHeadersAndOutliveTheTrim() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic + "?trim=true", "lanes: 1");
+        run("table trim @ --yes").text();
+        ProducerRecord<String, String> bad = new ProducerRecord<>(name, "42", "{\"id\": \"seven\"}");
+        bad.headers().add("trace", "7f3a".getBytes(UTF_8));
+        send(Map.of(), producer -> {
+            producer.send(bad);
+            producer.send(new ProducerRecord<>(name, "{\"id\": 0}"));
+        });
+        run("publisher @ --once").text();
+        assertThat(run("sql", "SELECT id FROM " + table).err())
+                .contains("fedcat bad-records " + table + " --set-aside");
+        assertThat(run("bad-records @ --set-aside").text()).contains("1 bad record");
+        send(Map.of(), producer -> {
+            producer.send(bad);
+            producer.send(new ProducerRecord<>(name, "{\"id\": 1}"));
+        });
+        run("publisher @ --once").text();
+        assertThat(ids()).isEqualTo(range(0, 2));
+        move().text();
+        awaitHorizon();
+        run("collector @ --once").text();
+        assertThat(firstOffset()).isEqualTo(4);
+        assertThat(ids()).isEqualTo(range(0, 2));
+        run("verify @").text();
+
+        List<String> listed = run("bad-records @").text().lines().toList();
+        assertThat(listed).hasSize(2).allSatisfy(line -> assertThat(line).contains("\"key\":\"42\"", "7f3a", "seven"));
+        Path moved = dir.resolve(name + "-bad.jsonl");
+        run("bad-records @ --move-to", moved.toString()).text();
+        assertThat(Files.readAllLines(moved)).isEqualTo(listed);
+        assertThat(run("bad-records @").text()).isEmpty();
+    }
 }

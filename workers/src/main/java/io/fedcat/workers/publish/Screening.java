@@ -1,23 +1,28 @@
 package io.fedcat.workers.publish;
 
 import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.turn.TableClient;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the edits by which a publisher, under one claim, publishes bad records dead. */
-final class Screening {
+public final class Screening {
     private final WorkerContext context;
     private final String log;
     private final long token;
@@ -28,6 +33,29 @@ final class Screening {
         this.context = context;
         this.log = log;
         this.token = token;
+    }
+
+    /**
+     * For whoever else publishes a log that sets bad records aside.
+     *
+     * @param ranges those that the commit's publish will show
+     * @return the edit that must follow that publish, if any
+     */
+    public static Optional<Edit> of(
+            WorkerContext context, Table table, Source log, long token, List<LaneRange> ranges) {
+        SettingAside bad = new SettingAside(context.stores(), table, log.name(), token);
+        Projection columns = Projection.all(table, log).asking(bad);
+        for (LaneRange range : ranges) {
+            try (BatchReader rows = context.stores().log(table, log).batches(range, columns)) {
+                while (rows.next() != null) {
+                    // Only the bad records are wanted.
+                }
+            }
+        }
+        DeadSet origins = bad.save();
+        return origins.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Screening(context, log.name(), token).edit(table, origins));
     }
 
     /** @param bad positions that the same commit publishes, at least one */

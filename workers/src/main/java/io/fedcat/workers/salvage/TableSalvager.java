@@ -23,6 +23,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.IngestNotes;
+import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
@@ -130,6 +131,14 @@ public final class TableSalvager {
                     table.schema().id(),
                     ranges,
                     now.identity()));
+            if (log.setsAside()) {
+                LaneVector first = losses.firstOf(log.name());
+                List<LaneRange> left = ranges.stream()
+                        .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))
+                        .toList();
+                Screening.of(context, table, log, turns.token(log, ClaimKind.WRITE), left)
+                        .ifPresent(changes::add);
+            }
         }
         if (trimmed.isEmpty()) {
             return changes;

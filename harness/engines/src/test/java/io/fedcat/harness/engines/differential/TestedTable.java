@@ -1,6 +1,5 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.model.table.BadRecords;
 import static io.fedcat.harness.engines.differential.Samples.pick;
 import static io.fedcat.harness.engines.differential.TableModel.KEY;
 import static io.fedcat.model.table.SourceKind.FILES;
@@ -20,6 +19,7 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -271,7 +271,10 @@ final class TestedTable implements AutoCloseable {
             sources.add(SourceSpec.log("log", home.resolve("log").toString(), LANES));
             sources.add(SourceSpec.rows("rows", home.resolve("rows").toString(), LANES));
         }
-        sources.add(SourceSpec.files("files", files)); if (setup == Setup.AVRO_ON_DISK || setup == Setup.BEHIND_THE_FRONT) { sources.replaceAll(source -> source.kind() == LOG ? source.with(BadRecords.SET_ASIDE) : source); }
+        sources.add(SourceSpec.files("files", files));
+        if (setup == Setup.AVRO_ON_DISK || setup == Setup.BEHIND_THE_FRONT) {
+            sources.replaceAll(source -> source.kind() == LOG ? source.with(BadRecords.SET_ASIDE) : source);
+        }
         commit(new CreateTable(TableName.parse(name), columns, sources));
         if (setup.usesServers()) {
             fedcat.run("table", "trim", name, "--yes");

@@ -1,9 +1,9 @@
 package io.fedcat.harness.engines.differential;
 
-import java.util.Arrays;
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,16 @@ final class TopicProducer implements AutoCloseable {
         producer.abortTransaction();
 
         producer.beginTransaction();
-        send(partition, Collections.singletonList(null)); if (table.source("log").setsAside()) { send(partition, rows.stream().limit(3).map(encoder).map(whole -> Arrays.copyOf(whole, whole.length - 1)).toList()); }
+        send(partition, Collections.singletonList(null));
+        if (table.source("log").setsAside()) {
+            send(
+                    partition,
+                    rows.stream()
+                            .limit(3)
+                            .map(encoder)
+                            .map(whole -> Arrays.copyOf(whole, whole.length - 1))
+                            .toList());
+        }
         long end = send(partition, rows.stream().map(encoder).toList());
         producer.commitTransaction();
         return end;

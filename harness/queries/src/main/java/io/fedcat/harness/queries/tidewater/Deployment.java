@@ -180,7 +180,9 @@ final class Deployment {
                   - {name: files, kind: files, location: "%s/events"}
                 """.formatted(
                         Timetable.PARTITIONS,
-                        topic, traffic.badPercent > 0 ? " bad_records: set_aside," : "", traffic.route,
+                        topic,
+                        traffic.badPercent > 0 ? " bad_records: set_aside," : "",
+                        traffic.route,
                         options.leaveSeconds,
                         postgres.location(),
                         4 * options.leaveSeconds,

@@ -1,10 +1,10 @@
 package io.fedcat.harness.queries.tidewater;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,7 +95,9 @@ final class Feed implements AutoCloseable {
     private void send(Producer<byte[], byte[]> producer, RecordEncoder encoder, int lane, long position) {
         Event event = ledger.event(lane, position);
         byte[] key = Long.toString(event.shipment()).getBytes(UTF_8);
-        byte[] whole = encoder.encode(event); byte[] value = ledger.isBad(lane, position) ? Arrays.copyOf(whole, whole.length / 2) : whole; producer.send(new ProducerRecord<>(Deployment.TOPIC, lane, key, value), (sent, failure) -> {
+        byte[] whole = encoder.encode(event);
+        byte[] value = ledger.isBad(lane, position) ? Arrays.copyOf(whole, whole.length / 2) : whole;
+        producer.send(new ProducerRecord<>(Deployment.TOPIC, lane, key, value), (sent, failure) -> {
             if (failure != null || sent.offset() != position) {
                 // The topic no longer follows the ledger, so right answers will be called wrong. This says why.
                 logbook.failed(

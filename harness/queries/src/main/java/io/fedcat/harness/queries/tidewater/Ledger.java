@@ -22,7 +22,8 @@ final class Ledger {
         }
     }
 
-    private final long seed; private final long badInAMillion;
+    private final long seed;
+    private final long badInAMillion;
     private final Timetable timetable;
 
     /** By lane, the tally below each multiple of the stride. */
@@ -31,9 +32,12 @@ final class Ledger {
             .limit(Timetable.LANES)
             .toList();
 
-    Ledger(long seed, Timetable timetable) { this(seed, timetable, 0); }
+    Ledger(long seed, Timetable timetable) {
+        this(seed, timetable, 0);
+    }
 
-Ledger(long seed, Timetable timetable, double badPercent) { this.badInAMillion = Math.round(Math.min(99, badPercent) * 10_000);
+    Ledger(long seed, Timetable timetable, double badPercent) {
+        this.badInAMillion = Math.round(Math.min(99, badPercent) * 10_000);
         this.seed = seed;
         this.timetable = timetable;
     }
@@ -48,12 +52,22 @@ Ledger(long seed, Timetable timetable, double badPercent) { this.badInAMillion =
     }
 
     /** Whether the producer spoils the event, so that it is no row. */
-boolean isBad(int lane, long position) { return badInAMillion > 0 && lane < Timetable.PARTITIONS && Math.floorMod(Event.idOf(seed, lane, position), 1_000_003) < badInAMillion; }
+    boolean isBad(int lane, long position) {
+        return badInAMillion > 0
+                && lane < Timetable.PARTITIONS
+                && Math.floorMod(Event.idOf(seed, lane, position), 1_000_003) < badInAMillion;
+    }
 
-/** The first position from this one on whose event is a row. */
-long soundFrom(int lane, long position) { long sound = position; while (isBad(lane, sound)) { sound++; } return sound; }
+    /** The first position from this one on whose event is a row. */
+    long soundFrom(int lane, long position) {
+        long sound = position;
+        while (isBad(lane, sound)) {
+            sound++;
+        }
+        return sound;
+    }
 
-/** The events below these ends. */
+    /** The events below these ends. */
     Tally below(LaneVector ends) {
         Tally all = Tally.NONE;
         for (int lane = 0; lane < Timetable.LANES; lane++) {
@@ -81,10 +95,15 @@ long soundFrom(int lane, long position) { long sound = position; while (isBad(la
     }
 
     private Tally add(int lane, long from, long to) {
-        long rows = 0; long amount = 0;
+        long rows = 0;
+        long amount = 0;
         long byPort = 0;
         for (long position = from; position < to; position++) {
-            if (isBad(lane, position)) { continue; } rows++; long id = Event.idOf(seed, lane, position);
+            if (isBad(lane, position)) {
+                continue;
+            }
+            rows++;
+            long id = Event.idOf(seed, lane, position);
             amount += Event.amountOf(id);
             byPort += Event.amountOf(id) * Event.portOf(id);
         }

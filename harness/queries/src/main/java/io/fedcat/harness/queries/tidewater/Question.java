@@ -84,7 +84,8 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
         return "TIMESTAMPTZ '" + ledger.timetable().instantAt(ms) + "'";
     }
 
-    private static Question find(Ledger ledger, int lane, long wanted, String further) { long position = ledger.soundFrom(lane, wanted);
+    private static Question find(Ledger ledger, int lane, long wanted, String further) {
+        long position = ledger.soundFrom(lane, wanted);
         Event event = ledger.event(lane, position);
         List<Object> row = List.of(event.shipment(), Event.amountOf(event.id()), event.container());
         return new Question(

@@ -100,7 +100,10 @@ final class RowStoreLoad {
 
     private void addNewest(List<Correction> batch, int lane, long end) {
         int room = Math.min(traffic.corrections, Corrector.MAX_CORRECTIONS) - batch.size();
-        for (long position = Math.max(correctedBelow[lane], end - room); position < end; position++) { if (ledger.isBad(lane, position)) { continue; }
+        for (long position = Math.max(correctedBelow[lane], end - room); position < end; position++) {
+            if (ledger.isBad(lane, position)) {
+                continue;
+            }
             batch.add(Correction.update(
                     Map.of("event_id", ledger.event(lane, position).id()), Map.of("status", CORRECTED)));
             correctedBelow[lane] = end;

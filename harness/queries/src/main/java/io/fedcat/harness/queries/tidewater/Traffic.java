@@ -45,8 +45,11 @@ final class Traffic {
     @Option(names = "--bursts", description = "Send three times the rate for two seconds in ten, and else half of it.")
     boolean bursts;
 
-@Option(names = "--bad-percent", paramLabel = "P", description = "So many of a hundred events, 99 at most, are cut short, and the table sets them aside.")
-double badPercent;
+    @Option(
+            names = "--bad-percent",
+            paramLabel = "P",
+            description = "So many of a hundred events, 99 at most, are cut short, and the table sets them aside.")
+    double badPercent;
 
     @Option(
             names = "--seed",

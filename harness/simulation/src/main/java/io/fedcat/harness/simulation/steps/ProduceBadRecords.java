@@ -6,27 +6,23 @@ import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.workers.bad.Sweep;
 import java.util.List;
 
 /**
- * An operator makes the log set bad records aside. From then on producers append some. The model expects no row of them, and no query
+ * A producer appends a bad record to a log that sets them aside. The model expects no row of them, and no query
  * may fail on one.
  */
 final class ProduceBadRecords implements Step {
     @Override
     public int weight(World world) {
-        return world.damage().isPresent() ? 0 : 8;
+        return world.damage().isPresent() || !world.sourceOf(SourceKind.LOG).setsAside() ? 0 : 8;
     }
 
     @Override
     public void take(World world) {
         world.damage().editsBegin();
         Source log = world.sourceOf(SourceKind.LOG);
-        if (!log.setsAside()) {
-            world.start("sweeper", job -> job.attempt(() -> Sweep.run(job.context())));
-            return;
-        }
+
         world.trace().count("bad records");
         Table table = world.observer().table();
         int lane = world.dice().between(0, log.lanes().count() - 1);

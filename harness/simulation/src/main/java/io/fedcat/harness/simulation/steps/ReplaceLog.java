@@ -41,13 +41,14 @@ final class ReplaceLog implements Step {
                 .mapToObj(i -> table.schema().columns().get(i).name() + ": "
                         + old.mapping().get(i).name())
                 .collect(Collectors.joining(", "));
-        String source = "{name: %s, kind: log, location: \"%s\", lanes: %s, start: %s, mapping: {%s}}"
+        String source = "{name: %s, kind: log, location: \"%s\", lanes: %s, start: %s, mapping: {%s}%s}"
                 .formatted(
                         name,
                         byNewLog ? world.dir().resolve(name) : old.location(),
                         starts.length,
                         Arrays.toString(starts),
-                        mapping);
+                        mapping,
+                        old.setsAside() ? ", bad_records: set_aside" : "");
         world.operate("table attach @ -f " + world.write("source.yaml", source)).require("attaching a log");
     }
 }

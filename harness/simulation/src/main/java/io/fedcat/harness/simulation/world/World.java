@@ -73,11 +73,17 @@ public final class World implements AutoCloseable {
                 table: %1$s
                 columns: [{name: %2$s, type: long, key: true}, %3$s]
                 sources:
-                  - {name: log, kind: log, location: "%4$s/log", lanes: %5$s}
+                  - {name: log, kind: log, location: "%4$s/log", lanes: %5$s%7$s}
                   - {name: rows, kind: rows, location: "%4$s/rows", lanes: %6$s}
                   - {name: files, kind: files, location: "%4$s/files"}
                 """.formatted(
-                        TABLE, Column.KEY, String.join(", ", columns), dir, dice.between(1, 3), dice.between(1, 2)));
+                        TABLE,
+                        Column.KEY,
+                        String.join(", ", columns),
+                        dir,
+                        dice.between(1, 3),
+                        dice.between(1, 2),
+                        dice.oneIn(3) ? ", bad_records: set_aside" : ""));
         operate("table create -f " + definition).require("creating the table");
     }
 
