@@ -108,6 +108,7 @@
 | [Schema changes while work is in flight](decisions/schema-changes-in-flight.md) | 2027-01-04 | decided |  |
 | [Checking that a log is still the log that was published](decisions/checking-a-log.md) | 2027-01-05 | decided |  |
 | [Lost writes and damage in row stores](decisions/lost-writes-in-row-stores.md) | 2027-01-05 | decided |  |
+| [A bad record is published dead](decisions/bad-records.md) | 2027-01-08 | in use |  |
 | [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
 | [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
 | [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
@@ -418,8 +419,8 @@
 | [The documents said to delete metadata that was in use](bugs/recovery/the-documents-said-to-delete-metadata-in-use.md) | 2027-01-07 | fixed | N161 |
 | [Three finds of the last check](bugs/recovery/three-finds-of-the-last-check.md) | 2027-01-07 | open | N251, N252, N253 |
 | [Writers did not wait for a salvage](bugs/recovery/writers-did-not-wait-for-a-salvage.md) | 2027-01-07 | fixed | N244, N245, N246 |
-| [A truncated lane that was attached again revived its dead rows](bugs/recovery/a-truncated-lane-revived-dead-rows.md) | 2027-01-08 | fixed | N255 |
 | [A salvage revived deleted rows](bugs/recovery/a-salvage-revived-deleted-rows.md) | 2027-01-08 | fixed |  |
+| [A truncated lane that was attached again revived its dead rows](bugs/recovery/a-truncated-lane-revived-dead-rows.md) | 2027-01-08 | fixed | N255 |
 | [An export doubled a row that had been ingested again](bugs/recovery/an-export-doubled-a-row-that-was-ingested-again.md) | 2027-01-08 | fixed |  |
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
 
