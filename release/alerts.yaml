@@ -68,7 +68,7 @@ groups:
 
       - alert: FedcatBadRecords
         expr: >-
-          max by (job, table) (fedcat_bad_records)
+          max by (job, table) (fedcat_bad_records) > 0
           unless max by (job, table) (fedcat_bad_records) == max by (job, table) (fedcat_bad_records offset 30m)
         labels: {severity: ticket}
         annotations:

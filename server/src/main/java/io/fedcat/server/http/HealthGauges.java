@@ -60,9 +60,11 @@ final class HealthGauges {
                         .toList(),
                 true);
         badRecords.register(
-                summary.badRecords()
-                        .map(table -> MultiGauge.Row.of(
-                                Tags.of("table", table.getKey().toString()), table.getValue()))
+                Stream.concat(
+                                summary.badRecords()
+                                        .map(table -> MultiGauge.Row.of(
+                                                Tags.of("table", table.getKey().toString()), table.getValue())),
+                                Stream.of(MultiGauge.Row.of(Tags.of("table", "others"), summary.otherBadRecords())))
                         .toList(),
                 true);
         publishLags.register(summary.publishLags().map(HealthGauges::row).toList(), true);

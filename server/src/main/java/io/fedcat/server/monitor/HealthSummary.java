@@ -31,6 +31,8 @@ public final class HealthSummary {
 
     private final Queue<Map.Entry<TableName, Long>> badRecords = new PriorityQueue<>(Map.Entry.comparingByValue());
 
+    private long otherBadRecords;
+
     HealthSummary() {}
 
     /** Must not be called once other threads can see the summary. */
@@ -39,7 +41,7 @@ public final class HealthSummary {
         if (table.badRecords() > 0
                 && badRecords.add(Map.entry(table.name(), table.badRecords()))
                 && badRecords.size() > MAX_WITH_BAD_RECORDS) {
-            badRecords.remove();
+            otherBadRecords += badRecords.remove().getValue();
         }
         if (table.status().isTrouble()) {
             troubled.computeIfAbsent(table.status(), unused -> new ArrayList<>())
@@ -84,6 +86,11 @@ public final class HealthSummary {
     /** How many each table has ever set aside, for those with the most. */
     public Stream<Map.Entry<TableName, Long>> badRecords() {
         return badRecords.stream();
+    }
+
+    /** Those of all other tables together. */
+    public long otherBadRecords() {
+        return otherBadRecords;
     }
 
     private static void keepWorst(Queue<Lag> worst, Lag lag) {
