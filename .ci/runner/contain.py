@@ -35,11 +35,17 @@ def end_descendants() -> None:
             os.wait()
 
 
+def stop(*_: object) -> None:
+    """A signal to the runner's whole group arrives twice, and the second must not cut the cleaning short."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    sys.exit(1)
+
+
 def main(cores: str, limit_s: str, log: str, *command: str) -> None:
     # Nodes detach from whoever starts them. This makes them our children, to be counted and ended.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     os.sched_setaffinity(0, map(int, cores.split(",")))
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGTERM, stop)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
     began = sampled = time.monotonic()
     status, peak = None, 0.0
