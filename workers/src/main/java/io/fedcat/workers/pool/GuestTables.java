@@ -92,6 +92,12 @@ final class GuestTables {
         return Optional.ofNullable(guests.remove(table.name()));
     }
 
+    /** Takes a table that the pool has held until now. The next look stops all its workers but the publishers. */
+    void demote(TableName table, PooledTable pooled) {
+        pooled.disown();
+        guests.put(table, pooled);
+    }
+
     boolean has(TableName table) {
         return guests.containsKey(table);
     }

@@ -67,6 +67,14 @@ final class PooledTable {
         heldAtNanos = System.nanoTime();
     }
 
+    /** Its claim has ended. */
+    void disown() {
+        if (claim != null) {
+            claim.stopRenewing();
+        }
+        claim = null;
+    }
+
     /** Whether the pool should claim the table again, so that others begin or cease to help. */
     boolean needsAnotherClaim() {
         boolean wantsHelp =

@@ -62,6 +62,9 @@ public final class WorkerPool implements AutoCloseable {
     private static final Duration SEEK_OFFERS_EVERY = Duration.ofSeconds(5);
     private static final Duration RETRY_CLAIM_AFTER = Duration.ofSeconds(10);
 
+    /** For a heavy table. Without a renderer, its readers soon decode so much that they starve the publishers. */
+    private static final Duration BRIEF_CLAIM = Duration.ofSeconds(2);
+
     /** A worker may be killed at any line. Letting it finish only spares its successor the wait for its claim. */
     private static final Duration GRACE = Duration.ofSeconds(5);
 
@@ -276,6 +279,9 @@ public final class WorkerPool implements AutoCloseable {
             if (now == null) {
                 LOG.info("{} was dropped. Its stores are freed once no cut of it is pinned", table);
                 held.remove(table).stop();
+            } else if (now.id() == pooled.id() && pooled.isShared() && !pooled.isStuck() && !name.equals(now.pool())) {
+                LOG.info("Only publishes {} for now, since its pool claim has ended", table);
+                guests.demote(table, held.remove(table));
             } else if (now.id() != pooled.id() || !name.equals(now.pool())) {
                 LOG.info("Gives up {}, whose pool claim has ended", table);
                 if (pooled.isStuck()) {
@@ -328,7 +334,9 @@ public final class WorkerPool implements AutoCloseable {
                             ClaimKind.POOL,
                             lanes,
                             name,
-                            options.claimTtl().toMillis(),
+                            Math.min(
+                                    options.claimTtl().toMillis(),
+                                    byFirstLane && hasSeats ? BRIEF_CLAIM.toMillis() : Long.MAX_VALUE),
                             takeOver))
                     .thenCompose(outcome -> {
                         if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.CLAIM_HELD) {

@@ -24,6 +24,7 @@ public final class Publisher extends Worker {
     private final String source;
     private final Seats seats;
     private final Segments segments;
+    private final Rehearsal rehearsal;
     private @Nullable Publishing publishing;
     private long beganAtNanos;
 
@@ -35,6 +36,7 @@ public final class Publisher extends Worker {
         this.catalog = new TableClient(context);
         this.source = source;
         this.segments = new Segments(context);
+        this.rehearsal = new Rehearsal(context, source);
         this.seats = new Seats(context, source);
     }
 
@@ -81,6 +83,10 @@ public final class Publisher extends Worker {
     private boolean publish() {
         if (publishing == null || seats.mayChange()) {
             List<Claim> claims = catalog.claims();
+            while (!rehearsal.isOver() && seats.countIn(claims) > 0) {
+                rehearsal.round(seats.countIn(claims) + 1);
+                claims = catalog.claims();
+            }
             Optional<LaneSet> share = seats.share(claims);
             if (publishing != null && !publishing.isFor(share)) {
                 endTurn();
@@ -92,6 +98,7 @@ public final class Publisher extends Worker {
         if (publishing == null) {
             return false;
         }
+        rehearsal.end();
         seats.resume();
         Publishing.Result result = publishing.round();
         seats.rest();

@@ -106,6 +106,14 @@ final class Seats {
         return taken == null ? Optional.empty() : Optional.of(shareOf(taken.token(), seats, owner, lanes));
     }
 
+    long countIn(List<Claim> claims) {
+        return claims.stream()
+                .filter(claim -> claim.kind() == ClaimKind.POOL
+                        && claim.source().equals(source)
+                        && !claim.lanes().contains(0))
+                .count();
+    }
+
     /** For the claims of a publisher that has a seat. */
     WorkerContext briefly() {
         return context.withClaimTtl(Collections.min(List.of(BRIEFLY, context.claimTtl())));
