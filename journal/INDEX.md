@@ -513,6 +513,7 @@
 | [A local log that had gone back, and was still short, passed its mark](bugs/stores/a-short-log-passed-its-mark.md) | 2027-01-08 | fixed |  |
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
+| [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: workers
 

@@ -99,6 +99,10 @@ final class Segment {
                 throw new IOException("only part of a write reached " + path + "; is the disk full?");
             }
         }
+        if (file.size() < seen.size() + frame.limit()) {
+            // The frame may count in the other file, so a second try could double it.
+            throw new IOException(path + " was replaced during an append, which may have reached it");
+        }
         ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
         file.read(header, seen.size());
         return header.flip().equals(frame.slice(0, Frame.HEADER_BYTES));
