@@ -43,7 +43,8 @@ final class Rehearsal {
         Table table = new TableClient(context).table();
         Source log = table.source(source);
         Block block = new Block(source, 0, (int) ((log.lanes().count() - 1) / publishers));
-        try (NewRecords records = NewRecords.of(context.stores().log(table, log), table, block, 1, Segments.THREADS)) {
+        try (NewRecords records =
+                NewRecords.of(context.stores().log(table, log), table, block, 1, Segments.THREADS, null)) {
             TableCache.homeOf(table)
                     .filter(home -> !records.decoded().isEmpty())
                     .ifPresent(home -> context.stores()
