@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Copy {
     private final Turn turn;
     private final Table table;
-    private final Stores stores;
     private final LaneStore store;
     private final Projection columns;
     private final List<LaneRange> planned;
@@ -53,7 +52,6 @@ final class Copy {
             BiConsumer<RecordFailure, StoreException> onStop) {
         this.turn = turn;
         this.table = table;
-        this.stores = stores;
         this.store = store;
         this.columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         this.planned = planned;
