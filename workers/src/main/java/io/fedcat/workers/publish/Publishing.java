@@ -163,7 +163,7 @@ final class Publishing implements AutoCloseable {
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
         fetches = records > POSITIONS_PER_FETCH * NewRecords.MOST_FETCHES ? NewRecords.MOST_FETCHES : fetches;
-        boolean saved = busy || (log.setsAside() && records > 0)
+        boolean saved = (busy || (log.setsAside() && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
         int added = ends.end().size() - lanes;
