@@ -6,7 +6,6 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
-import io.fedcat.model.schema.ScalarType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -46,7 +45,6 @@ final class ColumnEditor {
     }
 
     Column add(String name, ColumnType type, boolean key) {
-        ScalarType.require(type);
         requireFree(name);
         Limits.atMost("columns in the life of a table", lastId + 1L, MAX_IDS);
         Column column = new Column(++lastId, name, type, key);

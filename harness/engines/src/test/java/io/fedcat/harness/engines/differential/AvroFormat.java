@@ -19,6 +19,8 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -28,6 +30,7 @@ import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.message.BinaryMessageEncoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Avro's single-object encoding, under a new writer's schema for each of the table's schemas.
@@ -49,7 +52,10 @@ record AvroFormat(Path schemas) implements RecordFormat {
         BinaryMessageEncoder<GenericRecord> encoder = new BinaryMessageEncoder<>(new GenericData(), schema);
         return row -> {
             GenericRecord record = new GenericData.Record(schema);
-            row.values().forEach((column, value) -> record.put(fields.get(column), underlying(value)));
+            row.values()
+                    .forEach((column, value) -> record.put(
+                            fields.get(column),
+                            datum(value, schema.getField(fields.get(column)).schema())));
             try {
                 return SqlValues.bytes(encoder.encode(record));
             } catch (IOException e) {
@@ -102,6 +108,27 @@ record AvroFormat(Path schemas) implements RecordFormat {
 
     private static Schema nullable(ColumnType type) {
         return Schema.createUnion(Schema.create(Schema.Type.NULL), schemaOf(type));
+    }
+
+    /** @param nullable a union of null and the value's schema */
+    private static @Nullable Object datum(@Nullable Object value, Schema nullable) {
+        Schema schema = nullable.getTypes().get(1);
+        if (value instanceof List<?> elements) {
+            return elements.stream()
+                    .map(element -> datum(element, schema.getElementType()))
+                    .toList();
+        }
+        if (!(value instanceof Map<?, ?> entries)) {
+            return value == null ? null : underlying(value);
+        }
+        if (schema.getType() == Schema.Type.MAP) {
+            Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+            entries.forEach((key, inner) -> map.put(key, datum(inner, schema.getValueType())));
+            return map;
+        }
+        GenericRecord record = new GenericData.Record(schema);
+        schema.getFields().forEach(field -> record.put(field.pos(), datum(entries.get(field.name()), field.schema())));
+        return record;
     }
 
     /** Converts as Avro's specification says, and not with the library's conversions, which fedcat reads with. */

@@ -2,6 +2,7 @@ package io.fedcat.harness.engines.differential;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How a producer encodes rows as the records of a log. None of fedcat's code takes part. */
 interface RecordFormat {
@@ -67,21 +69,29 @@ interface RecordFormat {
         return fields;
     }
 
-    static ObjectNode json(Map<String, Object> values) {
+    static ObjectNode json(Map<?, ?> values) {
         ObjectNode object = JsonNodeFactory.instance.objectNode();
-        values.forEach((key, value) -> {
-            if (value instanceof Boolean || (value instanceof Number number && Double.isFinite(number.doubleValue()))) {
-                object.putRawValue(key, new RawValue(SqlValues.text(value)));
-            } else if (value instanceof Instant time && time.getEpochSecond() % 3 == 1) {
-                object.put(
-                        key,
-                        DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
-                                time.atOffset(ZoneOffset.ofHoursMinutes(-9, -30))));
-            } else {
-                object.put(key, value instanceof TemporalAccessor time ? iso(time) : SqlValues.text(value));
-            }
-        });
+        values.forEach((key, value) -> object.set((String) key, node(value)));
         return object;
+    }
+
+    private static JsonNode node(@Nullable Object value) {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        if (value == null) {
+            return nodes.nullNode();
+        } else if (value instanceof Map<?, ?> entries) {
+            return json(entries);
+        } else if (value instanceof List<?> elements) {
+            return nodes.arrayNode()
+                    .addAll(elements.stream().map(RecordFormat::node).toList());
+        } else if (value instanceof Boolean
+                || (value instanceof Number number && Double.isFinite(number.doubleValue()))) {
+            return nodes.rawValueNode(new RawValue(SqlValues.text(value)));
+        } else if (value instanceof Instant time && time.getEpochSecond() % 3 == 1) {
+            return nodes.textNode(
+                    DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(ZoneOffset.ofHoursMinutes(-9, -30))));
+        }
+        return nodes.textNode(value instanceof TemporalAccessor time ? iso(time) : SqlValues.text(value));
     }
 
     /** Java's own text leaves out seconds that are zero. */

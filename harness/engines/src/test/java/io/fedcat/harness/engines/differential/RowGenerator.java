@@ -3,6 +3,7 @@ package io.fedcat.harness.engines.differential;
 import static io.fedcat.harness.engines.differential.Samples.pick;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class RowGenerator {
     List<Row> batch(TableModel table, SourceKind store, int size) {
         List<Supplier<Optional<Object>>> columns =
                 table.columns().values().stream().map(this::columnOf).toList();
-        List<String> names = table.names();
+        List<String> names = List.copyOf(table.columns().keySet());
         List<Row> rows = new ArrayList<>();
         while (rows.size() < size) {
             Map<String, Object> values = new HashMap<>();
@@ -46,8 +47,11 @@ final class RowGenerator {
         return rows;
     }
 
-    private Supplier<Optional<Object>> columnOf(ScalarType type) {
-        List<Object> all = samples.of(type);
+    private Supplier<Optional<Object>> columnOf(ColumnType type) {
+        if (!(type instanceof ScalarType scalar)) {
+            return () -> Optional.ofNullable(NestedSamples.perhaps(type, random, samples));
+        }
+        List<Object> all = samples.of(scalar);
         // The window may hang over either end, so that the extremes are as likely as any other value.
         int width = 1 + random.nextInt(MAX_NEIGHBOURS);
         int from = random.nextInt(1 - width, all.size());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.engines.Engine;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
@@ -35,8 +36,15 @@ final class Scenario implements AutoCloseable {
             raw binary, up long, down long, note string, spare string, \
             small int, rough float, cost decimal(9,2), price decimal(9,2)""";
 
+    private static final String ROUTE =
+            "struct<Port: string, eta: timestamptz, leg: struct<fee: decimal(38,10), uid: uuid%s>%s>";
+    private static final String CARGO =
+            "list<struct<mass: float, clock: time, wall: timestamp, tags: map<string, list<date>>%s>>";
+
     /** Each is widened, and later dropped and added again with its first type. */
     private static final List<SchemaEdit.Widen> WIDENINGS = List.of(
+            new SchemaEdit.Widen("route", ColumnType.parse(ROUTE.formatted(", n: int", ", seals: list<binary>"))),
+            new SchemaEdit.Widen("cargo", ColumnType.parse(CARGO.formatted(", box: struct<ok: boolean>"))),
             new SchemaEdit.Widen("small", ScalarType.parse("long")),
             new SchemaEdit.Widen("rough", ScalarType.parse("double")),
             new SchemaEdit.Widen("cost", ScalarType.parse("decimal(18,2)")),
@@ -155,7 +163,7 @@ final class Scenario implements AutoCloseable {
         }
         for (SchemaEdit widened : WIDENINGS) {
             edits.add(new SchemaEdit.Drop(widened.column()));
-            edits.add(new SchemaEdit.Add(widened.column(), empty.type(widened.column()), random.nextBoolean()));
+            edits.add(new SchemaEdit.Add(widened.column(), empty.anyType(widened.column()), random.nextBoolean()));
         }
         table.alter(edits);
     }
@@ -163,7 +171,7 @@ final class Scenario implements AutoCloseable {
     private void step(String name, Runnable action) {
         steps++;
         onStep.run();
-        Map<String, ScalarType> columnsBefore = table.model().columns();
+        Map<String, ColumnType> columnsBefore = table.model().columns();
         CompletableFuture<Void> maintenance =
                 CompletableFuture.runAsync(table::maintainHistory, task -> new Thread(task).start());
         action.run();
@@ -215,6 +223,7 @@ final class Scenario implements AutoCloseable {
     private void checkThroughJdbc(String after, List<Query> generated, TableModel model, OptionalLong version) {
         List<Query> queries = new ArrayList<>(generated.subList(0, half(generated.size())));
         queries.add(new Query.Select(model.names(), Condition.ALWAYS));
+        queries.add(ofNestedColumn(model));
         jdbc.ifPresent(engine -> report(after, checker.differencesIn(Dialect.JDBC, engine, queries, model, version)));
     }
 
@@ -241,7 +250,14 @@ final class Scenario implements AutoCloseable {
         Query.Select all = new Query.Select(model.names(), Condition.ALWAYS);
         List<Query> queries = new ArrayList<>(List.of(new Query.Limit(all, steps % 2 == 0 ? 10 : 1000), all));
         queries.addAll(generated);
+        queries.add(ofNestedColumn(model));
         return queries;
+    }
+
+    /** Steps take turns among the nested columns, and every third has a filter. */
+    private Query ofNestedColumn(TableModel model) {
+        String column = model.nestedNames().get(steps % model.nestedNames().size());
+        return new NestedParts(column, model.anyType(column), steps % 3 == 0 ? steps / 3 : -1);
     }
 
     private static TableModel emptyTable() {
@@ -250,6 +266,7 @@ final class Scenario implements AutoCloseable {
             String[] words = column.split(" ", 2);
             table = table.add(words[0], ScalarType.parse(words[1]));
         }
-        return table;
+        return table.add("route", ColumnType.parse(ROUTE.formatted("", "")))
+                .add("cargo", ColumnType.parse(CARGO.formatted("")));
     }
 }

@@ -3,9 +3,10 @@ package io.fedcat.harness.engines.differential;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
-import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What a table must hold, going only by what was done to it. The model never reads a store. It is immutable, so an old
  * model describes an old version.
  */
-record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
+record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
     static final String KEY = "id";
 
     /**
@@ -46,11 +47,24 @@ record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
         }
     }
 
+    /** Of the scalar columns. */
     List<String> names() {
-        return List.copyOf(columns.keySet());
+        return columns.keySet().stream()
+                .filter(name -> columns.get(name) instanceof ScalarType)
+                .toList();
+    }
+
+    List<String> nestedNames() {
+        return columns.keySet().stream()
+                .filter(name -> columns.get(name) instanceof NestedType)
+                .toList();
     }
 
     ScalarType type(String column) {
+        return (ScalarType) anyType(column);
+    }
+
+    ColumnType anyType(String column) {
         return requireNonNull(columns.get(column), column);
     }
 
@@ -76,7 +90,7 @@ record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
         return withRows(row -> row.store() == from ? new Row(to, row.values()) : row);
     }
 
-    TableModel add(String column, ScalarType type) {
+    TableModel add(String column, ColumnType type) {
         return withColumns(all -> all.put(column, type));
     }
 
@@ -88,12 +102,11 @@ record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
     TableModel alter(SchemaEdit edit) {
         String column = edit.column();
         if (edit instanceof SchemaEdit.Add add) {
-            return add(column, ScalarType.require(add.type()));
+            return add(column, add.type());
         } else if (edit instanceof SchemaEdit.Widen widen) {
-            return add(column, ScalarType.require(widen.type()))
-                    .withRows(row -> row.with(column, widened(row.get(column))));
+            return add(column, widen.type()).withRows(row -> row.with(column, widened(row.get(column))));
         } else if (edit instanceof SchemaEdit.Rename rename) {
-            return add(rename.to(), type(column))
+            return add(rename.to(), anyType(column))
                     .withRows(row -> row.with(rename.to(), row.get(column)))
                     .drop(column);
         }
@@ -109,15 +122,15 @@ record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
         if (value instanceof Integer number) {
             return number.longValue();
         }
-        return value instanceof Float number ? (Object) number.doubleValue() : (BigDecimal) value;
+        return value instanceof Float number ? (Object) number.doubleValue() : value;
     }
 
     private TableModel withRows(UnaryOperator<Row> change) {
         return new TableModel(columns, rows.stream().map(change).toList());
     }
 
-    private TableModel withColumns(Consumer<Map<String, ScalarType>> change) {
-        Map<String, ScalarType> changed = new LinkedHashMap<>(columns);
+    private TableModel withColumns(Consumer<Map<String, ColumnType>> change) {
+        Map<String, ColumnType> changed = new LinkedHashMap<>(columns);
         change.accept(changed);
         return new TableModel(Collections.unmodifiableMap(changed), rows);
     }

@@ -141,7 +141,7 @@ final class TestedTable implements AutoCloseable {
         List<String> lines = new ArrayList<>();
         while (lines.size() < CORRECTIONS) {
             long id = pick(random, model.rowsIn(ROWS)).id();
-            String column = pick(random, model.names());
+            String column = pick(random, List.copyOf(model.columns().keySet()));
             ObjectNode correction = JsonNodeFactory.instance.objectNode();
             correction.putObject("key").put(KEY, id);
             if (column.equals(KEY) || random.nextInt(8) == 0) {
@@ -151,7 +151,7 @@ final class TestedTable implements AutoCloseable {
                 correction.putObject("set").putNull(column);
                 model = model.update(id, column, null);
             } else {
-                Object value = pick(random, samples.of(model.type(column)));
+                Object value = NestedSamples.of(model.anyType(column), random, samples);
                 correction.set("set", RecordFormat.json(Map.of(column, value)));
                 model = model.update(id, column, value);
             }
@@ -252,8 +252,8 @@ final class TestedTable implements AutoCloseable {
     }
 
     private void create(Setup setup, Path home, String files) {
-        List<ColumnSpec> columns = model.names().stream()
-                .map(column -> new ColumnSpec(column, model.type(column), column.equals(KEY)))
+        List<ColumnSpec> columns = model.columns().keySet().stream()
+                .map(column -> new ColumnSpec(column, model.anyType(column), column.equals(KEY)))
                 .toList();
         List<SourceSpec> sources = new ArrayList<>();
         if (setup.usesServers()) {
@@ -301,13 +301,16 @@ final class TestedTable implements AutoCloseable {
             List<Row> rows = Stream.generate(() -> generator.batch(model, FILES, BATCH))
                     .limit(2)
                     .flatMap(List::stream)
+                    .map(row -> model.nestedNames().stream()
+                            .reduce(row, (rest, nested) -> rest.with(nested, null), (one, other) -> other))
                     .map(row -> forFront ? fitForStockEngines(row) : row)
                     .toList();
             model = model.insert(rows);
             history.append(rows);
         }
         List<String> arguments = new ArrayList<>(List.of("table", "attach-iceberg", name, history.tagForAttaching()));
-        absent.forEach(column -> arguments.add("--absent=" + column));
+        Stream.concat(absent.stream(), model.nestedNames().stream())
+                .forEach(column -> arguments.add("--absent=" + column));
         fedcat.run(arguments.toArray(String[]::new));
     }
 

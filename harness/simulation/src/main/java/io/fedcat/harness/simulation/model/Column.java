@@ -12,11 +12,15 @@ public record Column(int serial, String name, String firstName) {
 
     public static final String KEY = "id";
 
+    /** The model keeps its values as JSON text, which every writer takes. Fields that are added later stay null. */
+    public static final String NESTED = "list<struct<a:long,m:map<string,int>>>";
+
     /** As it is added. */
     public static String typeOf(String name) {
         return switch (name.charAt(0)) {
             case 'i' -> "int";
             case 'f' -> "float";
+            case 'n' -> NESTED;
             default -> "string";
         };
     }
@@ -26,6 +30,7 @@ public record Column(int serial, String name, String firstName) {
         return switch (typeOf(name)) {
             case "int" -> Long.valueOf(number);
             case "float" -> Double.valueOf(number / 4.0);
+            case NESTED -> "[{\"a\":%s,\"m\":{\"z\":1,\"b\":null}},null,{\"a\":null,\"m\":{}}]".formatted(number);
             default -> "v" + number;
         };
     }

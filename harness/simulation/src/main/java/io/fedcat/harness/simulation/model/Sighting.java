@@ -1,5 +1,6 @@
 package io.fedcat.harness.simulation.model;
 
+import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public final class Sighting {
     }
 
     public static Object widest(Object value) {
+        if (value instanceof List || (value instanceof String text && text.startsWith("["))) {
+            return Values.text(value).replaceAll(",\"x\\d+\":null", "");
+        }
         if (value instanceof Integer number) {
             return number.longValue();
         }

@@ -7,7 +7,7 @@ import java.util.List;
 /** An editor adds, drops, renames or widens a column. The names of dropped columns come back. */
 final class ChangeSchema implements Step {
 
-    private static final List<String> NAMES = List.of("i1", "s1", "f1", "i2");
+    private static final List<String> NAMES = List.of("i1", "s1", "f1", "i2", "n1");
 
     @Override
     public int weight(World world) {
@@ -38,6 +38,9 @@ final class ChangeSchema implements Step {
                             switch (Column.typeOf(name)) {
                                 case "int" -> "widen-column @ %s long".formatted(name);
                                 case "float" -> "widen-column @ %s double".formatted(name);
+                                case Column.NESTED ->
+                                    "add-field @ %s.x%s list<int>"
+                                            .formatted(name, world.model().nextNumber());
                                 default -> drop;
                             });
         }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBStruct;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that restores have taken from the table. Until a discard, each must come back by itself or be in every export. */
@@ -170,9 +172,19 @@ final class LaterRows {
         for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
             Object value = result.getObject(i);
             if (value != null) {
-                row.put(result.getMetaData().getColumnName(i), Sighting.widest(value));
+                row.put(
+                        result.getMetaData().getColumnName(i),
+                        Sighting.widest(value instanceof Array list ? structsOf(list) : value));
             }
         }
         return row;
+    }
+
+    private static List<@Nullable Object> structsOf(Array list) throws SQLException {
+        List<@Nullable Object> structs = new ArrayList<>();
+        for (Object element : (Object[]) list.getArray()) {
+            structs.add(element == null ? null : ((DuckDBStruct) element).getMap());
+        }
+        return structs;
     }
 }

@@ -38,7 +38,7 @@ public final class World implements AutoCloseable {
     /** Every claim has expired by then, also one of a command that has no option for it. */
     public static final Duration LONGEST_CLAIM = Duration.ofSeconds(11);
 
-    private static final List<String> FIRST_COLUMNS = List.of("i1", "s1");
+    private static final List<String> FIRST_COLUMNS = List.of("i1", "s1", "n1");
 
     private record Cluster(Network network, Observer observer) {}
 
@@ -67,7 +67,7 @@ public final class World implements AutoCloseable {
         serve(MemoryCatalog.empty(retention));
         log("a retention of %s s, and the faults %s".formatted(retention.toSeconds(), faults));
         List<String> columns = Stream.concat(Stream.of(Column.STATUS.name()), FIRST_COLUMNS.stream())
-                .map(name -> "{name: %s, type: %s}".formatted(name, Column.typeOf(name)))
+                .map(name -> "{name: %s, type: '%s'}".formatted(name, Column.typeOf(name)))
                 .toList();
         Path definition = write("table.yaml", """
                 table: %1$s
