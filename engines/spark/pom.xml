@@ -107,10 +107,8 @@
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <artifactSet>
                 <excludes>
-                  <!-- Spark decodes Parquet itself. -->
-                  <exclude>org.duckdb:*</exclude>
-                  <exclude>org.apache.parquet:*</exclude>
                   <!-- Spark has these. -->
+                  <exclude>org.apache.parquet:*</exclude>
                   <exclude>org.slf4j:*</exclude>
                   <exclude>com.github.luben:zstd-jni</exclude>
                   <exclude>*:lz4-java</exclude>

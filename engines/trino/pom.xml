@@ -144,8 +144,6 @@
                   <dependencySets>
                     <dependencySet>
                       <excludes>
-                        <!-- Trino decodes Parquet itself. -->
-                        <exclude>org.duckdb:*</exclude>
                         <!-- Trino lends these to its plugins. -->
                         <exclude>io.trino:trino-spi</exclude>
                         <exclude>io.airlift:slice</exclude>
