@@ -111,6 +111,7 @@
 | [A bad record is published dead](decisions/bad-records.md) | 2027-01-08 | in use |  |
 | [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
 | [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
+| [Struct, list and map columns](decisions/nested-columns.md) | 2027-01-08 | in use |  |
 | [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
 
 ## Decisions: testing

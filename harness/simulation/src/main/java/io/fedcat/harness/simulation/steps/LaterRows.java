@@ -84,7 +84,17 @@ final class LaterRows {
     /** Any row of a table that has lost a dead file may be dead, so none is missing. */
     static void exportInDoubt(World world) {
         Path dir = world.dir().resolve("export-" + world.model().nextNumber());
-        world.operate("backup export @ " + dir).require("the export");
+        Job.Exit exit = world.operate("backup export @ " + dir);
+        List<String> unreadable = exit.err()
+                .lines()
+                .filter(line -> line.contains(" cannot be read: "))
+                .toList();
+        if (exit.succeeded()
+                || unreadable.isEmpty()
+                || !unreadable.stream().allMatch(line -> line.contains(".dead cannot be read: it is lost"))) {
+            throw new Violation(
+                    "the export should report the lost dead files, and nothing else; it said: " + exit.err());
+        }
         read(dir)
                 .forEach(row -> world.model()
                         .requireOnceGiven(idOf(row), row, world.model().now().columns()));
