@@ -8,6 +8,7 @@ import io.fedcat.stores.row.RowLength;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,17 @@ public record Revision(
     /** The lane's {@code end} once this revision is committed. */
     public long newEnd() {
         return firstAppended() + appended.stream().mapToLong(Batch::size).sum();
+    }
+
+    /** The positions whose rows it changes or deletes, in order. */
+    public List<Long> corrected() {
+        return Stream.of(
+                        rows.stream().map(Row::position).filter(position -> position < end),
+                        deleted.stream(),
+                        updated.stream().map(Update::position))
+                .flatMap(some -> some)
+                .sorted()
+                .toList();
     }
 
     /** The position of the first row of {@link #appended}. */

@@ -4,6 +4,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * A store of rows that can be corrected. It keeps old revisions for pinned cuts, and adds and drops its physical columns
@@ -28,7 +30,16 @@ public interface RowStore extends LaneStore {
      * @throws io.fedcat.stores.error.MisfitException if a row does not fit the columns
      * @throws io.fedcat.stores.error.MissingDataException if the store has lost the committed revision
      */
-    void stage(Revision revision, Projection columns);
+    default void stage(Revision revision, Projection columns) {
+        stage(revision, columns, bytes -> false);
+    }
+
+    /**
+     * As {@link #stage(Revision, Projection)}, and gives the rows that it added or corrected, as a scan will read them.
+     *
+     * @param mayHold is asked for the bytes of heap that they take. Once it refuses, the result is empty.
+     */
+    Optional<List<Batch>> stage(Revision revision, Projection columns, LongPredicate mayHold);
 
     /**
      * Notes that the catalog has saved a lane's revision. Otherwise the lane cannot tell its last write from an abandoned one, and

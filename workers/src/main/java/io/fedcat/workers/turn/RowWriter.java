@@ -14,12 +14,15 @@ import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.StagedRows;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,6 +53,10 @@ public final class RowWriter implements AutoCloseable {
 
     /** A writer of some lanes mostly finds them free within this time, and need not hold up the writer of any other. */
     private static final Duration BEFORE_GATHERING = Duration.ofSeconds(1);
+
+    /** Of the rows that a write holds only for the cache. A larger one is left to a renderer. */
+    private static final long MOST_CACHED_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     private final WorkerContext context;
     private final Turn turn;
@@ -219,19 +227,46 @@ public final class RowWriter implements AutoCloseable {
             ConfirmedRows.requireRevisionsShown(context, table, source);
             checked = true;
         }
-        List<LaneRange> added = EachLane.map(
+        boolean caches = isWorthCaching(revisions, columns);
+        AtomicLong room = new AtomicLong(MOST_CACHED_BYTES);
+        List<Optional<StagedRows>> written = EachLane.map(
                 revisions,
                 next -> {
-                    store.stage(next, columns);
+                    Optional<List<Batch>> rows =
+                            store.stage(next, columns, bytes -> caches && room.addAndGet(-bytes) >= 0);
                     staged.put(next.lane(), next.number());
-                    return new LaneRange(next.lane(), next.end(), next.newEnd(), next.base());
+                    return rows.map(all -> new StagedRows(next, all));
                 },
                 turn::noteProgress);
         if (revisions.stream().anyMatch(next -> next.base() == 0)) {
             // Any other staging finds its base in the same transaction. This one succeeds on any disk.
             requireSameStore();
         }
-        return added;
+        if (caches && written.stream().allMatch(Optional::isPresent)) {
+            stores.cache(table)
+                    .offer(
+                            table,
+                            source,
+                            written.stream().flatMap(Optional::stream).toList());
+        }
+        return revisions.stream()
+                .map(next -> new LaneRange(next.lane(), next.end(), next.newEnd(), next.base()))
+                .toList();
+    }
+
+    private boolean isWorthCaching(List<Revision> revisions, Projection columns) {
+        long rows = revisions.stream()
+                .mapToLong(next -> next.newEnd()
+                        - next.end()
+                        + next.updated().size()
+                        + next.deleted().size())
+                .sum();
+        return rows > 0
+                && level.has(FormatLevel.LEVEL_12)
+                && columns.schemaId() == table.schema().id()
+                && TableCache.homeOf(table).isPresent()
+                && context.segmenting() != Segmenting.NEVER
+                && (context.segmenting().writes(rows) || stores.cache(table).isBusy(source));
     }
 
     /**

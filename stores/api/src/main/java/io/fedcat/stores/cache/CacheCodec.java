@@ -110,7 +110,7 @@ final class CacheCodec {
         return new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number());
     }
 
-    private static <T> Map<Integer, T> readMap(ByteReader in, Function<ByteReader, T> value) {
+    static <T> Map<Integer, T> readMap(ByteReader in, Function<ByteReader, T> value) {
         return in.list(same -> Map.entry(same.upTo(Integer.MAX_VALUE), value.apply(same))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }

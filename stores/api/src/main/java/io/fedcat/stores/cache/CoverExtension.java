@@ -65,8 +65,7 @@ public final class CoverExtension {
                 kept.addAll(before);
                 addRecords(source, kept, written);
             } else {
-                write(source, appended(source), written);
-                correct(source, before, kept, written);
+                addRows(source, before, kept, written);
             }
         }
         List<Cover.Piece> files = written.stream().map(Futures::await).toList();
@@ -77,64 +76,57 @@ public final class CoverExtension {
     /** The publisher has mostly left them as files already. */
     private void addRecords(Source log, List<Cover.Piece> kept, List<CompletableFuture<Cover.Piece>> written) {
         LaneRanges missing = appended(log);
-        if (missing.toList().isEmpty()) {
-            return;
-        }
-        List<Source> onlyThose = later.sources().stream()
-                .map(source -> source.kind() == SourceKind.FILES
-                        ? source
-                        : source.with(source.lanes()
-                                .withStart(
-                                        source.name().equals(log.name())
-                                                ? boundsBefore(log).end()
-                                                : source.lanes().end())))
-                .toList();
-        Table news = later.with(later.changedAt(), later.schema(), onlyThose);
-        for (Cover.Piece piece : stores.cache(later).available(news).pieces()) {
-            if (piece.whole()) {
-                missing.take(piece.ranges());
-                kept.add(piece);
-            }
-        }
+        kept.addAll(stores.cache(later).takeWholeFiles(later, log, missing));
         write(log, missing, written);
     }
 
-    /** Replaces each file that has a corrected or deleted row. */
-    private void correct(
+    /** Adds the new rows, and replaces each file that has a corrected or deleted one. Their writers have mostly left those files already. */
+    private void addRows(
             Source rows,
             List<Cover.Piece> pieces,
             List<Cover.Piece> kept,
             List<CompletableFuture<Cover.Piece>> written) {
-        List<LaneRange> changed = changedRows(rows, pieces);
-        LaneRanges corrected = new LaneRanges(changed);
-        long copied = 0;
+        LaneRanges corrected = new LaneRanges(changedRows(rows, pieces));
+        List<LaneRange> wanted = new ArrayList<>(appended(rows).toList());
+        List<Outdated> outdated = new ArrayList<>();
         for (Cover.Piece piece : pieces) {
-            List<LaneRange> fresh = changed.isEmpty() ? List.of() : corrected.take(piece.ranges());
-            if (fresh.isEmpty()) {
+            List<LaneRange> stale = corrected.isEmpty() ? List.of() : corrected.take(piece.ranges());
+            if (stale.isEmpty()) {
                 kept.add(piece);
-                continue;
-            }
-            List<LaneRange> ranges = piece.ranges().stream()
-                    .map(range -> asOfNow(rows, range.lane(), range.from(), range.to()))
-                    .toList();
-            copied += LaneRanges.positions(ranges);
-            requireFew(copied);
-            if (LaneRanges.positions(ranges) <= FEW_POSITIONS) {
-                written.add(start(() -> write(rows, List.of(), ranges, ranges)));
             } else {
-                LaneRanges unchanged = new LaneRanges(ranges);
-                unchanged.take(fresh);
-                CacheDirectory.Selection rest = new CacheDirectory.Selection(piece.file(), unchanged.toList());
-                written.add(start(() -> write(rows, List.of(rest), fresh, ranges)));
+                outdated.add(new Outdated(piece, stale));
+                piece.ranges().forEach(range -> wanted.add(asOfNow(rows, range.lane(), range.from(), range.to())));
             }
         }
+        LaneRanges missing = new LaneRanges(wanted);
+        kept.addAll(stores.cache(later).takeWholeFiles(later, rows, missing));
+        long copied = 0;
+        for (Outdated file : outdated) {
+            List<LaneRange> ranges = missing.take(file.piece.ranges());
+            copied += LaneRanges.positions(ranges);
+            requireFew(copied);
+            if (LaneRanges.positions(ranges) > FEW_POSITIONS) {
+                LaneRanges unchanged = new LaneRanges(ranges);
+                List<LaneRange> fresh = unchanged.take(file.stale);
+                CacheDirectory.Selection rest = new CacheDirectory.Selection(file.piece.file(), unchanged.toList());
+                written.add(start(() -> write(rows, List.of(rest), fresh, ranges)));
+            } else if (!ranges.isEmpty()) {
+                written.add(start(() -> write(rows, List.of(), ranges, ranges)));
+            }
+        }
+        write(rows, missing, written);
     }
+
+    private record Outdated(Cover.Piece piece, List<LaneRange> stale) {}
 
     private List<LaneRange> changedRows(Source rows, List<Cover.Piece> pieces) {
         LaneBounds before = boundsBefore(rows);
         if (before.revision().equals(rows.lanes().revision())) {
             return List.of();
         }
+        TableCache cache = stores.cache(later);
+        // The heads tell the differences.
+        cache.findIfItAnswers(later);
         long[] first = before.end().toArray();
         pieces.stream()
                 .flatMap(piece -> piece.ranges().stream())
@@ -143,8 +135,8 @@ public final class CoverExtension {
                 .filter(lane -> before.revisionOf(lane) != rows.lanes().revisionOf(lane))
                 .mapToObj(lane -> asOfNow(rows, lane, first[lane], before.end().get(lane)))
                 .filter(covered -> covered.length() > 0)
-                .map(covered -> start(
-                        () -> stores.rows(later, rows).differences(covered, before.revisionOf(covered.lane())).stream()
+                .map(covered ->
+                        start(() -> cache.differences(later, rows, covered, before.revisionOf(covered.lane())).stream()
                                 .distinct()
                                 .map(position -> asOfNow(rows, covered.lane(), position, position + 1))))
                 .toList();

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The chunks that a reader may use for a cut: those of the newest index, and the segments of its heads. While a log has segments, they
@@ -27,6 +29,7 @@ final class FoundChunks {
 
     private final Executor threads;
     private final FoundSegments segments;
+    private final FoundRevisions revisions = new FoundRevisions();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private volatile Listed newest = new Listed(Index.NONE, System.nanoTime() - USABLE_FOR.toNanos());
 
@@ -44,7 +47,7 @@ final class FoundChunks {
         }
         Map<String, Chunk> all = new HashMap<>();
         List<Chunk> indexed = listed.index.chunks();
-        segments.search(directory, table, indexed)
+        search(directory, table, indexed)
                 .forEach(segment -> all.put(segment.file().path(), segment));
         if (all.isEmpty()) {
             return indexed;
@@ -56,11 +59,23 @@ final class FoundChunks {
     /** Only the segments, for a renderer that has these chunks from the index. */
     List<Chunk> segmentsFor(CacheDirectory directory, Table table, List<Chunk> indexed) {
         segments.follow(directory, table);
-        return segments.search(directory, table, indexed);
+        return search(directory, table, indexed);
     }
 
-    Set<String> busyLogs() {
-        return segments.logs();
+    Set<String> busySources() {
+        return Stream.concat(segments.logs().stream(), revisions.busySources().stream())
+                .collect(Collectors.toSet());
+    }
+
+    FoundRevisions revisions() {
+        return revisions;
+    }
+
+    private List<Chunk> search(CacheDirectory directory, Table table, List<Chunk> indexed) {
+        return Stream.concat(
+                        segments.search(directory, table, indexed).stream(),
+                        revisions.follow(directory, table, indexed).stream())
+                .toList();
     }
 
     private Listed refresh(CacheDirectory directory) {

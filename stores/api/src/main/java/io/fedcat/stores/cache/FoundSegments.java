@@ -75,9 +75,10 @@ final class FoundSegments {
         if (isWorthListing(table, others)) {
             listedAtNanos = System.nanoTime();
             Set<String> names = directory.listHeads();
-            foundNoHead = names.isEmpty();
+
             Set<Block> listed =
                     names.stream().flatMap(name -> Block.ofHead(name).stream()).collect(Collectors.toSet());
+            foundNoHead = listed.isEmpty();
             Map<Block, String> present = new HashMap<>();
             listed.forEach(block -> block.in(table)
                     .map(log -> block.headOf(log.lanes()))

@@ -4,7 +4,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,12 +38,12 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
     private record LaneRevision(int lane, long revision) {}
 
     /** Prefers whole files to parts of files, and large files to small ones. */
-    static SourceCover choose(Stores stores, Table table, Source source, Source home, Collection<Chunk> chunks) {
+    static SourceCover choose(TableCache cache, Table table, Source source, Source home, Collection<Chunk> chunks) {
         List<Use> candidates = sameSchema(table, source, home, chunks);
         // A published record never changes. Only a restore could publish its position again, and that empties the
         // cache.
         if (source.kind() == SourceKind.ROWS) {
-            candidates = uncorrected(stores, table, source, candidates);
+            candidates = uncorrected(cache, table, source, candidates);
         }
 
         LaneRanges uncovered = LaneRanges.shownBy(source);
@@ -64,6 +64,16 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
             }
         }
         return new SourceCover(source, chosen, uncovered.toList());
+    }
+
+    /** For a plan that is to leave the files at some paths alone. */
+    SourceCover without(Set<String> paths) {
+        return new SourceCover(
+                source,
+                uses.stream()
+                        .filter(use -> !paths.contains(use.chunk().file().path()))
+                        .toList(),
+                gaps);
     }
 
     static SourceCover none(Source source) {
@@ -129,13 +139,13 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
         return uses;
     }
 
-    private static List<Use> uncorrected(Stores stores, Table table, Source source, List<Use> uses) {
+    private static List<Use> uncorrected(TableCache cache, Table table, Source source, List<Use> uses) {
         Map<LaneRevision, Optional<NavigableSet<Long>>> corrected = uses.stream()
                 .flatMap(use -> use.ranges().stream())
                 .map(range -> new LaneRevision(range.lane(), range.revision()))
                 .collect(Collectors.toSet())
                 .parallelStream()
-                .collect(Collectors.toMap(cached -> cached, cached -> corrected(stores, table, source, cached)));
+                .collect(Collectors.toMap(cached -> cached, cached -> corrected(cache, table, source, cached)));
         return narrow(
                 uses,
                 range -> corrected
@@ -146,13 +156,13 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
 
     /** Empty if the store cannot tell. */
     private static Optional<NavigableSet<Long>> corrected(
-            Stores stores, Table table, Source source, LaneRevision cached) {
+            TableCache cache, Table table, Source source, LaneRevision cached) {
         LaneRange shown = LaneRange.shownBy(source, cached.lane());
         if (shown.revision() == cached.revision()) {
             return Optional.of(new TreeSet<>());
         }
         try {
-            return Optional.of(new TreeSet<>(stores.rows(table, source).differences(shown, cached.revision())));
+            return Optional.of(new TreeSet<>(cache.differences(table, source, shown, cached.revision())));
         } catch (MissingDataException e) {
             return Optional.empty();
         }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -59,6 +60,7 @@ public final class TableCache {
     private final CacheRequests requests = new CacheRequests(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
     private final FoundChunks found = new FoundChunks(UPKEEP);
+    private final RowSegments rowSegments = new RowSegments(this);
     private @Nullable KnownChunks known;
 
     public TableCache(Stores stores) {
@@ -99,9 +101,7 @@ public final class TableCache {
         Map<Integer, ChunkSchema.Mapped> columns =
                 ChunkSchema.of(table, log, home).columns();
         try {
-            return TimeOrder.of(SourceCover.choose(stores, table, log, home, find(table))
-                            .uses())
-                    .stream()
+            return TimeOrder.of(choose(table, log, find(table)).uses()).stream()
                     .filter(use ->
                             use.isWhole() && use.chunk().schema().columns().equals(columns))
                     .map(use -> new Cover.Piece(log.name(), use.chunk().file(), use.ranges(), true))
@@ -151,6 +151,20 @@ public final class TableCache {
         return wholeFiles.complete(table, written, Rendering.Purpose.TOLERANT_CALLER);
     }
 
+    /**
+     * Writes what a row store has just staged under one token, so that the cut of its commit is cached already. If that fails or takes long, it is left to a renderer.
+     *
+     * @param table the cut that the revisions are built on, and whose columns their rows have
+     */
+    public void offer(Table table, Source rows, List<StagedRows> staged) {
+        rowSegments.offer(table, rows, staged);
+    }
+
+    /** Whether even a small write to a row store should be {@linkplain #offer offered}. */
+    public boolean isBusy(Source rows) {
+        return rowSegments.isBusy(rows);
+    }
+
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
     public Progress render(Table table) {
         return render(table, () -> FormatLevel.LEVEL_11);
@@ -162,7 +176,7 @@ public final class TableCache {
         chunks.expire();
         chunks.reload();
         chunks.offer(segments(table, chunks.all()));
-        Set<String> busy = busyLogs();
+        Set<String> busy = busySources();
         chunks.dropMissingFiles();
         scrub(table, chunks, scrubberOfRounds);
         Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER);
@@ -176,7 +190,7 @@ public final class TableCache {
                 covers,
                 cover -> busy.contains(cover.source().name()) && SegmentMerges.suit(table, cover.source())
                         ? SegmentMerges.of(cover)
-                        : RenderPlan.toMerge(cover),
+                        : RenderPlan.toMerge(cover.without(found.revisions().youngFiles())),
                 Integer.MAX_VALUE);
         publish(table, chunks, covers, level);
         return rendering.progress();
@@ -201,14 +215,23 @@ public final class TableCache {
         return requests.await(() -> found.forCut(directory(table), table), PATIENCE_FOR_INDEX, late -> {});
     }
 
+    List<Chunk> findIfItAnswers(Table table) {
+        try {
+            return find(table);
+        } catch (StoreException e) {
+            LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
+            return List.of();
+        }
+    }
+
     /** The segments of the cut's heads, for a writer that has these chunks already. */
     List<Chunk> segments(Table table, List<Chunk> known) {
         return found.segmentsFor(directory(table), table, known);
     }
 
-    /** The names of the logs whose segments have been found lately. */
-    Set<String> busyLogs() {
-        return found.busyLogs();
+    /** The names of the sources whose segments have been found lately. */
+    Set<String> busySources() {
+        return found.busySources();
     }
 
     /** Until a damaged file is replaced, fedcat's queries read around it, and those of other engines fail. */
@@ -224,9 +247,34 @@ public final class TableCache {
     }
 
     List<SourceCover> choose(Table table, List<Chunk> chunks) {
-        return laneSources(table)
-                .map(source -> SourceCover.choose(stores, table, source, requireHome(table), chunks))
+        return laneSources(table).map(source -> choose(table, source, chunks)).toList();
+    }
+
+    SourceCover choose(Table table, Source source, List<Chunk> chunks) {
+        return SourceCover.choose(this, table, source, requireHome(table), chunks);
+    }
+
+    /** As {@link io.fedcat.stores.RowStore#differences}, but it asks the store only if the heads do not say. */
+    List<Long> differences(Table table, Source rows, LaneRange range, long otherRevision) {
+        return found.revisions()
+                .differences(rows.name(), range, otherRevision)
+                .orElseGet(() -> stores.rows(table, rows).differences(range, otherRevision));
+    }
+
+    /** Takes from some positions those for which there are whole files, and gives the files. A cache that fails counts as empty. */
+    List<Cover.Piece> takeWholeFiles(Table table, Source source, LaneRanges wanted) {
+        List<Chunk> within = wanted.isEmpty()
+                ? List.of()
+                : findIfItAnswers(table).stream()
+                        .filter(chunk -> chunk.schema().source().equals(source.name())
+                                && chunk.ranges().stream().allMatch(wanted::containsAll))
+                        .toList();
+        List<Cover.Piece> pieces = choose(table, source, within).uses().stream()
+                .filter(SourceCover.Use::isWhole)
+                .map(use -> new Cover.Piece(source.name(), use.chunk().file(), use.ranges(), true))
                 .toList();
+        pieces.forEach(piece -> wanted.take(piece.ranges()));
+        return pieces;
     }
 
     private KnownChunks known(Table table) {

@@ -68,7 +68,7 @@ final class WholeFiles {
     private List<SourceCover> chooseToComplete(Table table, KnownChunks chunks) {
         chunks.expire();
         if (!chunks.all().isEmpty()) {
-            takeInBusyLogs(table, chunks);
+            takeInBusySources(table, chunks);
             chunks.dropMissingFiles();
             cache.scrub(table, chunks, scrubber);
             List<SourceCover> own = cache.choose(table, chunks.all());
@@ -80,16 +80,17 @@ final class WholeFiles {
             }
         }
         chunks.reload();
-        takeInBusyLogs(table, chunks);
+        takeInBusySources(table, chunks);
         chunks.dropMissingFiles();
         cache.scrub(table, chunks, scrubber);
         return cache.choose(table, chunks.all());
     }
 
     /** Their segments, and the files into which a renderer has merged those. */
-    private void takeInBusyLogs(Table table, KnownChunks chunks) {
-        if (!cache.segments(table, chunks.all()).isEmpty()) {
-            Set<String> busy = cache.busyLogs();
+    private void takeInBusySources(Table table, KnownChunks chunks) {
+        chunks.offer(cache.segments(table, chunks.all()));
+        Set<String> busy = cache.busySources();
+        if (!busy.isEmpty()) {
             chunks.offer(cache.find(table).stream()
                     .filter(chunk -> busy.contains(chunk.schema().source()))
                     .toList());
@@ -101,7 +102,7 @@ final class WholeFiles {
         CacheDirectory directory = cache.directory(table);
         if (merging.isDone()) {
             // A renderer merges a busy log's files.
-            Set<String> busy = cache.busyLogs();
+            Set<String> busy = cache.busySources();
             KnownChunks merged = new KnownChunks(directory);
             merging = inBackground(table, () -> {
                 List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP)

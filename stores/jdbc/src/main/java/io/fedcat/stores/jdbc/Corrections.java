@@ -3,13 +3,11 @@ package io.fedcat.stores.jdbc;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.jdbc.sql.Condition;
-import io.fedcat.stores.row.Row;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Ends the versions that a revision corrects, and brings back those that an abandoned one had ended. */
 final class Corrections {
@@ -17,13 +15,7 @@ final class Corrections {
 
     /** Returns the positions, in order. */
     static List<Long> supersede(Transaction sql, Revision next) throws SQLException {
-        List<Long> positions = Stream.of(
-                        next.rows().stream().map(Row::position).filter(position -> position < next.end()),
-                        next.deleted().stream(),
-                        next.updated().stream().map(Revision.Update::position))
-                .flatMap(some -> some)
-                .sorted()
-                .toList();
+        List<Long> positions = next.corrected();
         List<Long> ended = new ArrayList<>();
         for (Condition some : sql.atPositions(positions)) {
             ended.addAll(sql.query(

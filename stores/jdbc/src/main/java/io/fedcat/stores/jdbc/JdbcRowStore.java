@@ -19,6 +19,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
@@ -42,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -67,25 +69,29 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public void stage(Revision revision, Projection columns) {
+    public Optional<List<Batch>> stage(Revision revision, Projection columns, LongPredicate mayHold) {
         if (revision.base() > 0) {
             // A write would create the lane, and hide that it is missing.
             requireLane(revision.lane(), revision.base());
         }
         LaneRange base = new LaneRange(revision.lane(), 0, revision.end(), revision.base());
         long attempt = LaneState.newAttempt();
+        WrittenRows written = new WrittenRows(mayHold);
         database.requireRoom();
         try {
             database.write(
-                    revision.lane(), connection -> stagings(base, connection).stage(revision, attempt, columns, false));
+                    revision.lane(),
+                    connection -> stagings(base, connection).stage(revision, attempt, columns, false, written));
         } catch (StoreException e) {
             if (!(e.getCause() instanceof SQLException failure && dialect.isTooLarge(failure))) {
                 throw e;
             }
             // Only the database can tell which row it was, since it compresses values first.
             database.write(
-                    revision.lane(), connection -> stagings(base, connection).stage(revision, attempt, columns, true));
+                    revision.lane(),
+                    connection -> stagings(base, connection).stage(revision, attempt, columns, true, written));
         }
+        return written.all();
     }
 
     @Override

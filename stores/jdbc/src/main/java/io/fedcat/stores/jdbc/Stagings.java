@@ -46,7 +46,9 @@ final class Stagings {
      * @param carefully after a row was too large. Keys are then indexed by their digests, if the level allows it, and each large row
      *     is inserted on its own, which is slow, but names one that is still too large.
      */
-    void stage(Revision next, long attempt, Projection columns, boolean carefully) throws SQLException {
+    void stage(Revision next, long attempt, Projection columns, boolean carefully, WrittenRows written)
+            throws SQLException {
+        written.begin();
         boolean afterRepair = state.attempt() <= LaneState.REPAIR;
         state.requireNotSucceeded(next.token());
         if (state.isPending()) {
@@ -67,7 +69,7 @@ final class Stagings {
         Adder adder = carefully
                 ? (batch, row, position) -> out.addCarefully(batch, row, next.lane(), position, sql)
                 : out::add;
-        addRows(next.rows().iterator(), next.lane(), columns, adder);
+        addRows(next.rows().iterator(), next.lane(), columns, adder, written);
         long appendedAt = next.firstAppended();
         Set<Long> given = next.rows().stream().map(Row::position).collect(Collectors.toSet());
         for (long position = next.end(); position < appendedAt; position++) {
@@ -80,16 +82,16 @@ final class Stagings {
         Optional<String> part = parts.isPresent() ? parts.get().add(appendedAt, newEnd) : Optional.empty();
         if (parts.isPresent() && part.isPresent()) {
             RowEncoder own = new RowEncoder(sql, part.get(), state.fields(), columns, revision, mayPack);
-            addBatches(next, own::add);
+            addBatches(next, own::add, written);
             partMayHaveChanged = own.finish();
             parts.get().index(part.get(), state.fields().indexedBy(columns));
         } else {
-            addBatches(next, adder);
+            addBatches(next, adder, written);
         }
         for (long position : next.deleted()) {
             out.addDeleted(position);
         }
-        addUpdated(next, columns, adder);
+        addUpdated(next, columns, adder, written);
         boolean mayHaveChanged = out.finish() || partMayHaveChanged;
         if (newEnd > next.end()) {
             sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", newEnd, next.end(), System.currentTimeMillis());
@@ -290,7 +292,7 @@ final class Stagings {
     }
 
     /** It holds a page of rows at a time, however many and large they are. */
-    private void addUpdated(Revision next, Projection columns, Adder adder) throws SQLException {
+    private void addUpdated(Revision next, Projection columns, Adder adder, WrittenRows written) throws SQLException {
         for (int done = 0; done < next.updated().size(); ) {
             List<Revision.Update> updates = next.updated()
                     .subList(
@@ -301,21 +303,24 @@ final class Stagings {
             Iterator<Row> after = IntStream.range(0, before.size())
                     .mapToObj(i -> updates.get(i).applyTo(before.get(i).toRow(next.lane(), columns)))
                     .iterator();
-            addRows(after, next.lane(), columns, adder);
+            addRows(after, next.lane(), columns, adder, written);
             done += before.size();
         }
     }
 
-    private static void addBatches(Revision next, Adder adder) throws SQLException {
+    private static void addBatches(Revision next, Adder adder, WrittenRows written) throws SQLException {
         long position = next.firstAppended();
         for (Batch batch : next.appended()) {
+            long first = position;
+            written.add(batch.withPositions(row -> first + row), 0);
             for (int row = 0; row < batch.size(); row++) {
                 adder.add(batch, row, position++);
             }
         }
     }
 
-    private static void addRows(Iterator<Row> rows, int lane, Projection columns, Adder adder) throws SQLException {
+    private static void addRows(Iterator<Row> rows, int lane, Projection columns, Adder adder, WrittenRows written)
+            throws SQLException {
         if (!rows.hasNext()) {
             return;
         }
@@ -328,6 +333,7 @@ final class Stagings {
         };
         try (BatchReader batches = BatchReader.of(columns, fitted)) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                written.add(batch, batch.heapBytes());
                 for (int row = 0; row < batch.size(); row++) {
                     adder.add(batch, row, batch.position(row));
                 }

@@ -1,0 +1,141 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Puts one write of a row store into the cache before its commit: the new rows as segments, a replacement for each small file that has
+ * a corrected row, and then the {@link RevisionHead}. No reader of the next cut then needs the row store.
+ */
+final class RevisionWriter {
+    /** A correction copies so many rows at most, since other writers wait for it. Larger files are left to a renderer. */
+    private static final long COPIED_PER_CORRECTION = 16;
+
+    private static final long ALWAYS_COPIED = 32_768;
+
+    /** Not the renderer's, since a commit waits for these. */
+    private static final Executor WRITERS = new SharedThreads("cache-revision-writer", 16);
+
+    private final TableCache cache;
+    private final Table table;
+    private final Source source;
+    private final CacheDirectory directory;
+    private final Projection columns;
+    private final ChunkSchema schema;
+    private final NavigableMap<Integer, StagedRows> lanes = new TreeMap<>();
+    private final Map<Integer, RevisionHead.Step> steps = new TreeMap<>();
+
+    /** @param table the cut that the revisions, which all have one number, are built on */
+    RevisionWriter(TableCache cache, Table table, Source source, List<StagedRows> staged) {
+        Source home = TableCache.requireHome(table);
+        this.cache = cache;
+        this.table = table;
+        this.source = source;
+        this.directory = cache.directory(table);
+        this.columns = Projection.all(table, home);
+        this.schema = ChunkSchema.of(table, source, home);
+        for (StagedRows lane : staged) {
+            Revision next = lane.revision();
+            lanes.put(next.lane(), lane);
+            steps.put(next.lane(), new RevisionHead.Step(next.base(), next.corrected()));
+        }
+    }
+
+    void write() {
+        long began = System.nanoTime();
+        List<LaneRange> added = lanes.values().stream().map(StagedRows::added).toList();
+        List<CompletableFuture<Chunk>> files = new ArrayList<>();
+        new LaneRanges(added)
+                .batches(RenderPlan.MAX_POSITIONS)
+                .forEach(ranges -> files.add(CompletableFuture.supplyAsync(() -> write(List.of(), ranges), WRITERS)));
+        smallCorrectedFiles().forEach(use -> files.add(CompletableFuture.supplyAsync(() -> replace(use), WRITERS)));
+        RevisionHead head =
+                new RevisionHead(steps, files.stream().map(Futures::await).toList());
+        if (System.nanoTime() - began < SegmentWriter.LISTED_FOR.toNanos()) {
+            head.write(
+                    directory,
+                    RevisionHead.nameOf(
+                            source.name(),
+                            lanes.firstEntry().getValue().revision().number()));
+        }
+    }
+
+    private List<SourceCover.Use> smallCorrectedFiles() {
+        long corrections = steps.values().stream()
+                .mapToLong(step -> step.corrected().size())
+                .sum();
+        if (corrections == 0) {
+            return List.of();
+        }
+        AtomicLong room = new AtomicLong(Math.max(ALWAYS_COPIED, COPIED_PER_CORRECTION * corrections));
+        return cache.choose(table, source, cache.find(table)).uses().stream()
+                .filter(use -> use.isWhole()
+                        && use.ranges().stream()
+                                .anyMatch(range -> !correctedIn(range).isEmpty()))
+                .sorted(Comparator.comparingLong(use -> use.chunk().positions()))
+                .takeWhile(use -> room.addAndGet(-use.chunk().positions()) >= 0)
+                .toList();
+    }
+
+    private List<Long> correctedIn(LaneRange range) {
+        RevisionHead.Step step = steps.get(range.lane());
+        return step == null
+                ? List.of()
+                : step.corrected()
+                        .subList(placeOf(range.from(), step.corrected()), placeOf(range.to(), step.corrected()));
+    }
+
+    private static int placeOf(long position, List<Long> sorted) {
+        int found = Collections.binarySearch(sorted, position);
+        return found < 0 ? -found - 1 : found;
+    }
+
+    private Chunk replace(SourceCover.Use use) {
+        LaneRanges unchanged = new LaneRanges(use.ranges());
+        use.ranges()
+                .forEach(range -> unchanged.take(correctedIn(range).stream()
+                        .map(position -> LaneRange.of(range.lane(), position, position + 1))
+                        .toList()));
+        return write(List.of(new CacheDirectory.Selection(use.chunk().file(), unchanged.toList())), use.ranges());
+    }
+
+    /** @param ranges of the file. The staged rows fill what is not copied. */
+    private Chunk write(List<CacheDirectory.Selection> copied, List<LaneRange> ranges) {
+        LaneRanges wanted = new LaneRanges(ranges);
+        CachedFile file = directory.write(
+                table.changedAt(),
+                columns,
+                copied,
+                lanes.values().stream().map(StagedRows::added).toList(),
+                lane -> new DecodedRange(
+                                lane,
+                                Objects.requireNonNull(lanes.get(lane.lane())).within(wanted))
+                        .reader());
+        return new Chunk(file, schema, ranges.stream().map(this::afterCommit).toList());
+    }
+
+    private LaneRange afterCommit(LaneRange range) {
+        StagedRows staged = lanes.get(range.lane());
+        return staged == null
+                ? range
+                : new LaneRange(
+                        range.lane(),
+                        range.from(),
+                        range.to(),
+                        staged.revision().number());
+    }
+}

@@ -1,0 +1,67 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Decides when a process's writes to a table's row stores go into the cache, which must never hold them up for long. It is safe for any thread. */
+final class RowSegments {
+    private static final System.Logger LOG = System.getLogger(RowSegments.class.getName());
+
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration REST = Duration.ofSeconds(10);
+
+    /** A store that grows so fast gets a head for small writes too, since one write without it sends every reader to the store. */
+    private static final double BUSY_ROWS_A_SECOND = 500;
+
+    private static final long LEAST_BUSY_ROWS = 256;
+
+    private record Size(double positions, long atNanos, boolean busy) {}
+
+    private final TableCache cache;
+    private final CacheRequests requests = new CacheRequests(TableCache.UPKEEP);
+    private final Map<String, Size> sizes = new ConcurrentHashMap<>();
+    private volatile long failedAtNanos = System.nanoTime() - REST.toNanos();
+
+    RowSegments(TableCache cache) {
+        this.cache = cache;
+    }
+
+    /** It goes by the cuts of this process's earlier writes, and so costs no request. */
+    boolean isBusy(Source rows) {
+        double positions =
+                Arrays.stream(rows.lanes().end().toArray()).asDoubleStream().sum();
+        return sizes.merge(rows.name(), new Size(positions, System.nanoTime(), false), (before, now) -> {
+                    double seconds = (now.atNanos - before.atNanos) / 1e9;
+                    boolean grew =
+                            now.positions - before.positions >= Math.max(LEAST_BUSY_ROWS, BUSY_ROWS_A_SECOND * seconds);
+                    return seconds < 1 ? before : new Size(now.positions, now.atNanos, grew);
+                })
+                .busy;
+    }
+
+    void offer(Table table, Source rows, List<StagedRows> staged) {
+        if (System.nanoTime() - failedAtNanos < REST.toNanos()) {
+            return;
+        }
+        try {
+            requests.await(
+                    () -> {
+                        new RevisionWriter(cache, table, rows, staged).write();
+                        return true;
+                    },
+                    PATIENCE,
+                    late -> {});
+        } catch (RuntimeException forARendererToMakeUp) {
+            failedAtNanos = System.nanoTime();
+            LOG.log(
+                    System.Logger.Level.DEBUG,
+                    () -> "Writing to " + table.name() + " without its cache",
+                    forARendererToMakeUp);
+        }
+    }
+}

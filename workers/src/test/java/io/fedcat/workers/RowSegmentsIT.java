@@ -1,0 +1,133 @@
+package io.fedcat.workers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.CoverExtension;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.ingest.Ingester;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The writers of a row store leave their rows in the cache, so that no reader needs the store. No renderer runs. */
+class RowSegmentsIT extends OnOneTable {
+    @Test
+    void ingestedMovedAndCorrectedRowsAreWholeFilesAtTheirCommit() throws IOException {
+        shipments.ingest(Shipments.ROWS, 1000);
+        shipments.ingest(Shipments.LOG, 4000);
+        shipments.move(Shipments.LOG, Shipments.ROWS);
+        Table before = shipments.table();
+        correct(shipments.context("corrector"), "new");
+        Table after = shipments.table();
+        List<Row> old = TableScan.of(before).rows(shipments.stores()).toList();
+        List<Row> corrected = TableScan.of(after).rows(shipments.stores()).toList();
+        assertThat(corrected).hasSize(4800);
+
+        Path rows = Path.of(after.source(Shipments.ROWS).location());
+        Files.move(rows, dir.resolve("away"));
+
+        assertCached(after, corrected);
+        assertCached(before, old);
+    }
+
+    @Test
+    void aWriteThatWasNeverCommittedShowsNowhere() {
+        shipments.ingest(Shipments.ROWS, 1000);
+        WorkerContext dying = shipments.context("dying", event -> {
+            if (event.step() == Step.STAGED) {
+                throw new IllegalStateException("killed");
+            }
+        });
+        assertThatThrownBy(() -> correct(dying, "lost")).hasMessage("killed");
+        assertThatThrownBy(() -> new Ingester(dying, Shipments.ROWS)
+                        .write(LongStream.range(9000, 10_000)
+                                .mapToObj(id -> Map.of("id", id))
+                                .toList()))
+                .hasMessage("killed");
+        shipments.ingest(Shipments.ROWS, 1000);
+
+        shipments.assertExact();
+        assertCached(
+                shipments.table(),
+                TableScan.of(shipments.table()).rows(shipments.stores()).toList());
+    }
+
+    @Test
+    void aCorrectionWithoutAHeadIsNotOverlooked() {
+        shipments.ingest(Shipments.ROWS, 1000);
+        shipments.stores().cache(shipments.table()).render(shipments.table());
+        shipments.correct(Shipments.setStatus(7, "alone"));
+        shipments.ingest(Shipments.ROWS, 1000);
+
+        assertThat(throughCache(shipments.stores(), shipments.table()))
+                .isEqualTo(sorted(
+                        TableScan.of(shipments.table()).rows(shipments.stores()).toList()));
+    }
+
+    @Test
+    void aFrontWritesNothingForThem() {
+        shipments.ingest(Shipments.ROWS, 1000);
+        Table earlier = shipments.table();
+        try (Stores front = new Stores(new StoreSettings(Map.of()))) {
+            Cover cover = front.cache(earlier).complete(earlier);
+            correct(shipments.context("corrector"), "new");
+            shipments.ingest(Shipments.ROWS, 1000);
+            Table later = shipments.table();
+
+            CoverExtension.Result result = new CoverExtension(
+                            front,
+                            earlier,
+                            later,
+                            front.files(later, later.source(Shipments.FILES)).cache())
+                    .of(cover);
+
+            assertThat(result.written()).isEmpty();
+            assertThat(result.cover().files()).extracting(CachedFile::rows).containsExactlyInAnyOrder(800L, 1000L);
+        }
+    }
+
+    private static void correct(WorkerContext context, String status) {
+        List<Correction> batch = LongStream.range(0, 400)
+                .mapToObj(id -> id % 2 == 0 ? Correction.deletion(Map.of("id", id)) : Shipments.setStatus(id, status))
+                .toList();
+        assertThat(new Corrector(context, Shipments.ROWS).apply(batch)).isEmpty();
+    }
+
+    private static void assertCached(Table table, List<Row> expected) {
+        try (Stores reader = new Stores(new StoreSettings(Map.of()))) {
+            assertThat(reader.cache(table).available(table).files()).isNotEmpty();
+            assertThat(throughCache(reader, table)).isEqualTo(sorted(expected));
+        }
+    }
+
+    private static List<Row> throughCache(Stores stores, Table table) {
+        TableScan scan = TableScan.of(table);
+        return sorted(scan.splitsThroughCache(stores)
+                .flatMap(split -> scan.read(stores, split).toList().stream())
+                .toList());
+    }
+
+    private static List<Row> sorted(List<Row> rows) {
+        return rows.stream()
+                .sorted(Comparator.comparing(row -> (Long) Objects.requireNonNull(row.get(0))))
+                .toList();
+    }
+}
