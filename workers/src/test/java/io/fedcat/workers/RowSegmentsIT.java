@@ -17,13 +17,16 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +105,29 @@ class RowSegmentsIT extends OnOneTable {
             assertThat(result.written()).isEmpty();
             assertThat(result.cover().files()).extracting(CachedFile::rows).containsExactlyInAnyOrder(800L, 1000L);
         }
+    }
+
+    @Test
+    void aMoverTakesTheCachedFilesButNotTheirOutdatedRows() {
+        shipments.ingest(Shipments.ROWS, 1000);
+        shipments.ingest(Shipments.ROWS, 1000);
+        AtomicBoolean corrected = new AtomicBoolean();
+        List<String> copies = new ArrayList<>();
+        WorkerContext context = shipments.context("mover", event -> {
+            if (event.step() == Step.CLAIMED && !corrected.getAndSet(true)) {
+                shipments.correct(Shipments.setStatus(1500, "late"));
+            } else if (event.step() == Step.COPIED) {
+                copies.add(event.detail());
+            }
+        });
+        Mover mover = new Mover(
+                context.withSegmenting(Segmenting.ALWAYS),
+                Shipments.route(Shipments.ROWS, Shipments.FILES).lanesPerHandOff(16));
+
+        eventually(() -> !mover.round() && shipments.positionsIn(Shipments.ROWS) == 0);
+
+        assertThat(copies).containsExactly("1000 rows from the cache to 'files'", "1000 rows to 'files'");
+        shipments.assertExact();
     }
 
     private static void correct(WorkerContext context, String status) {

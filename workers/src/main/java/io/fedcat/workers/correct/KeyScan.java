@@ -48,8 +48,12 @@ record KeyScan(Stores stores, Table table, Keys keys) {
     }
 
     List<Hits> in(List<Split> splits) {
+        if (splits.isEmpty()) {
+            return List.of();
+        }
+        KeySieve sieve = new KeySieve(keys);
         return splits.parallelStream()
-                .map(this::in)
+                .map(split -> in(split, sieve))
                 .filter(hits -> !hits.origins.isEmpty())
                 .toList();
     }
@@ -65,10 +69,11 @@ record KeyScan(Stores stores, Table table, Keys keys) {
         return rows;
     }
 
-    private Hits in(Split split) {
+    private Hits in(Split split, KeySieve sieve) {
         Hits hits = new Hits(split, new HashSet<>(), new BitSet());
         forEach(TableScan.of(table).select(keys.columns()), split, (batch, row) -> {
-            for (int place : keys.placesOf(batch.row(row).values())) {
+            for (int place :
+                    sieve.passes(batch, row) ? keys.placesOf(batch.row(row).values()) : List.<Integer>of()) {
                 hits.places.set(place);
                 hits.origins.add(batch.origin(row));
             }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The next hand-off of all lanes of a log whose rows are in the cache. It takes the oldest whole files if it can, and then decodes nothing
+ * The next hand-off of a log or row store whose rows are in the cache. It takes the oldest whole files if it can, and then decodes nothing
  * and leaves no file partly valid. Otherwise it reads from the log what lies before them.
  *
  * @param files that hold exactly the rows of the ranges; or none, if those are to be read from the log

@@ -3,7 +3,6 @@ package io.fedcat.workers.move;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
@@ -16,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The cached files that one mover may hand off in place of a log's records. */
+/** The cached files that one mover may hand off in place of its source's rows. */
 final class MovableFiles {
     private final WorkerContext context;
     private final Route route;
@@ -30,8 +29,7 @@ final class MovableFiles {
     /** The oldest first. Only the file store that the cache lies beside has the same field ids. */
     List<Cover.Piece> in(Table table) {
         Source log = table.source(route.from());
-        if (log.kind() != SourceKind.LOG
-                || TableCache.homeOf(table)
+        if (TableCache.homeOf(table)
                         .filter(home -> home.name().equals(route.to()))
                         .isEmpty()
                 || !context.segmenting().handsOff(positions(log))

@@ -38,6 +38,9 @@ public final class Mover extends Worker {
     /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
     private static final long MAX_SEALED = 1_000_000;
 
+    /** Cached files are copied as they are, and so many times as fast. */
+    private static final long MAX_SEALED_IN_CACHE = 8_000_000;
+
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
@@ -146,7 +149,9 @@ public final class Mover extends Worker {
         Optional<LaneSet> block = due.stream()
                 .filter(lanes -> lanes.stream().noneMatch(held::contains))
                 .findFirst();
-        if (block.isEmpty() || cachedPlan(table, target).isEmpty()) {
+        if (block.isEmpty()
+                || leavesRowStore(table)
+                || cachedPlan(table, target).isEmpty()) {
             return block;
         }
         return held.isEmpty() ? Optional.of(allLanes(table)) : Optional.empty();
@@ -176,9 +181,21 @@ public final class Mover extends Worker {
                 .isEmpty()) {
             return Optional.empty();
         }
-        Optional<CachedPlan> plan = turn.lanes().equals(allLanes(table)) ? cachedPlan(table, target) : Optional.empty();
-        if (plan.isPresent() && target instanceof IntoFiles files) {
-            return handOff(turn, table, plan.get(), files);
+        if (target instanceof IntoFiles files && leavesRowStore(table)) {
+            List<Cover.Piece> cached = movable.in(table);
+            CachedPlan plan = CachedPlan.of(
+                    cached.isEmpty()
+                            ? List.of()
+                            : Schedule.limited(schedule.old(table, turn.lanes()), MAX_SEALED_IN_CACHE),
+                    cached);
+            if (!plan.files().isEmpty()) {
+                return seal(turn, plan.ranges()).or(() -> handOffSealed(turn, plan.ranges(), files));
+            }
+        } else if (target instanceof IntoFiles files && turn.lanes().equals(allLanes(table))) {
+            Optional<CachedPlan> plan = cachedPlan(table, target);
+            if (plan.isPresent()) {
+                return handOff(turn, table, plan.get(), files);
+            }
         }
         Instant began = clock.instant();
         long limit = leavesRowStore(table) ? MAX_SEALED : target.mostPositions();
@@ -198,14 +215,24 @@ public final class Mover extends Worker {
 
     /** Sealed rows cannot be corrected, so no copy is wasted, however many corrections come. */
     private Optional<Problem> sealAndHandOff(Turn turn, List<LaneRange> ranges, Target target) {
-        List<Seal> seals = ranges.stream()
-                .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))
-                .toList();
-        return turn.commit(seals, Step.SEALED, 0, "no more corrections").or(() -> {
+        return seal(turn, ranges).or(() -> {
             // Only a revision that is read after the seal is sure to be the range's last.
             Table sealed = turn.table();
             return handOff(turn, sealed, atRevisionsOf(sealed, ranges), target);
         });
+    }
+
+    private Optional<Problem> seal(Turn turn, List<LaneRange> ranges) {
+        List<Seal> seals = ranges.stream()
+                .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))
+                .toList();
+        return turn.commit(seals, Step.SEALED, 0, "no more corrections");
+    }
+
+    /** The files are chosen again, since a correction may have come just before the seal. */
+    private Optional<Problem> handOffSealed(Turn turn, List<LaneRange> ranges, IntoFiles target) {
+        Table sealed = turn.table();
+        return handOff(turn, sealed, CachedPlan.of(atRevisionsOf(sealed, ranges), movable.in(sealed)), target);
     }
 
     private Optional<Problem> handOff(Turn turn, Table table, CachedPlan plan, IntoFiles target) {
@@ -214,8 +241,14 @@ public final class Mover extends Worker {
             return handOff(turn, table, plan.ranges(), target);
         }
         // A mover that read the records would notice a log that has been replaced, truncated or trimmed.
-        Source log = table.source(route.from());
-        context.stores().log(table, log).check(log.lanes());
+        Source source = table.source(route.from());
+        if (leavesRowStore(table)) {
+            plan.ranges()
+                    .forEach(range ->
+                            context.stores().rows(table, source).requireRevision(range.lane(), range.revision()));
+        } else {
+            context.stores().log(table, source).check(source.lanes());
+        }
         try {
             return target.receive(turn, copy(turn, table, plan.ranges()), plan);
         } catch (DamagedCacheException file) {

@@ -27,6 +27,8 @@ final class FoundRevisions {
     /** Each head leads to the next, so they are read in turn. A renderer has mostly indexed all but a few. */
     private static final int MOST_REQUESTS = 32;
 
+private static final int MOST_IN_VAIN = 3;
+
     /** Most corrections come so soon after their rows. Merging those files would make each cost a larger copy. */
     private static final Duration YOUNG_FOR = Duration.ofSeconds(3);
 
@@ -123,7 +125,7 @@ final class FoundRevisions {
                 .forEach(lane -> goOn.accept(lane, Math.max(revisions[lane], shown.revisionOf(lane))));
         List<Chunk> segments = new ArrayList<>();
         int requests = 0;
-        while (!lanesByRevision.isEmpty() && requests < (isBusy ? MOST_REQUESTS : 1)) {
+        while (!lanesByRevision.isEmpty() && requests < (isBusy ? MOST_REQUESTS : MOST_IN_VAIN)) {
             Map.Entry<Long, List<Integer>> newest = lanesByRevision.pollLastEntry();
             Revised write = new Revised(rows.name(), newest.getKey());
             Seen known = seen.get(write);

@@ -93,7 +93,7 @@ public final class TableCache {
     }
 
     /**
-     * The cached files of a log that a hand-off may take in place of its records, the oldest first. The cut shows all of each, and each has
+     * The cached files of a log or row store that a hand-off may take in place of its rows, the oldest first. The cut shows all of each, and each has
      * exactly the cut's columns. As in {@link #available}, a cache that fails counts as empty.
      */
     public List<Cover.Piece> movable(Table table, Source log) {

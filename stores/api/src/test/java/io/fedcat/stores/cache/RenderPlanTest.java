@@ -177,7 +177,7 @@ class RenderPlanTest {
     }
 
     private SourceCover cover(Table table) {
-        return SourceCover.choose(stores, table, table.source("log"), HOME, chunks);
+        return SourceCover.choose(new TableCache(stores), table, table.source("log"), HOME, chunks);
     }
 
     private static Table table(long[] start, long[] end) {

@@ -6,6 +6,7 @@ import io.fedcat.harness.simulation.model.Corrections;
 import io.fedcat.harness.simulation.model.Violation;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class Correct implements Step {
 
     @Override
     public void take(World world) {
+        Segmenting segmenting = world.dice().oneOf(Segmenting.NEVER, Segmenting.ALWAYS, Segmenting.ALWAYS);
 
         String source = world.source(SourceKind.ROWS);
         List<Long> there = world.observer().last().idsIn(source);
@@ -42,7 +44,7 @@ final class Correct implements Step {
         Corrections write = world.model().expect(new Corrections(edits));
         write.isWrittenBy(world.start("corrector", job -> {
             List<Long> missed = new ArrayList<>();
-            boolean answered = job.attempt(() -> new Corrector(job.context(), source)
+            boolean answered = job.attempt(() -> new Corrector(job.context().withSegmenting(segmenting), source)
                     .apply(corrections)
                     .forEach(correction -> missed.add(
                             edits.get(corrections.indexOf(correction)).id())));

@@ -4,6 +4,7 @@ import io.fedcat.harness.simulation.model.Cells;
 import io.fedcat.harness.simulation.model.NewRows;
 import io.fedcat.harness.simulation.world.World;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.ingest.Ingester;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,12 +19,13 @@ final class Ingest implements Step {
 
     @Override
     public void take(World world) {
+        Segmenting segmenting = world.dice().oneOf(Segmenting.NEVER, Segmenting.ALWAYS, Segmenting.ALWAYS);
 
         SourceKind kind = world.dice().oneOf(SourceKind.LOG, SourceKind.ROWS);
         String source = world.source(kind);
         NewRows rows = expect(world, kind);
         rows.isWrittenBy(world.start("ingest", job -> {
-            if (job.attempt(() -> new Ingester(job.context(), source).write(rows.values()))
+            if (job.attempt(() -> new Ingester(job.context().withSegmenting(segmenting), source).write(rows.values()))
                     && job.hasHadSoundStores()) {
                 rows.requireShown(world.model().now());
             }
