@@ -27,7 +27,7 @@ final class FoundRevisions {
     /** Each head leads to the next, so they are read in turn. A renderer has mostly indexed all but a few. */
     private static final int MOST_REQUESTS = 32;
 
-private static final int MOST_IN_VAIN = 3;
+    private static final int MOST_IN_VAIN = 3;
 
     /** Most corrections come so soon after their rows. Merging those files would make each cost a larger copy. */
     private static final Duration YOUNG_FOR = Duration.ofSeconds(3);
