@@ -190,8 +190,21 @@ public final class Mover extends Worker {
                     cached);
             if (!plan.files().isEmpty()) {
                 // At a high rate some lane always has a file to take, and one that has none must not wait for ever.
-List<LaneRange> uncached = schedule.overdue(table, turn.lanes()).stream().filter(range -> plan.ranges().stream().noneMatch(taken -> taken.lane() == range.lane())).toList();
-return uncached.isEmpty() ? seal(turn, plan.ranges()).or(() -> handOffSealed(turn, plan.ranges(), files)) : sealAndHandOff(turn, Schedule.limited(schedule.old(table, LaneSet.of(uncached.stream().mapToInt(LaneRange::lane).toArray())), MAX_SEALED), target);
+                List<LaneRange> uncached = schedule.overdue(table, turn.lanes()).stream()
+                        .filter(range -> plan.ranges().stream().noneMatch(taken -> taken.lane() == range.lane()))
+                        .toList();
+                return uncached.isEmpty()
+                        ? seal(turn, plan.ranges()).or(() -> handOffSealed(turn, plan.ranges(), files))
+                        : sealAndHandOff(
+                                turn,
+                                Schedule.limited(
+                                        schedule.old(
+                                                table,
+                                                LaneSet.of(uncached.stream()
+                                                        .mapToInt(LaneRange::lane)
+                                                        .toArray())),
+                                        MAX_SEALED),
+                                target);
             }
         } else if (target instanceof IntoFiles files && turn.lanes().equals(allLanes(table))) {
             Optional<CachedPlan> plan = cachedPlan(table, target);

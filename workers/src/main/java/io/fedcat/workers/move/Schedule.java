@@ -79,11 +79,12 @@ final class Schedule {
     }
 
     /** Those that have outstayed a whole interval too. */
-List<LaneRange> overdue(Table table, LaneSet lanes) {
-return before(table, lanes.stream(), clock.instant().minus(route.leave()).minus(route.every()));
-}
+    List<LaneRange> overdue(Table table, LaneSet lanes) {
+        return before(
+                table, lanes.stream(), clock.instant().minus(route.leave()).minus(route.every()));
+    }
 
-/** About {@code mostPositions} of some ranges at most. */
+    /** About {@code mostPositions} of some ranges at most. */
     static List<LaneRange> limited(List<LaneRange> old, long mostPositions) {
         long positions = old.stream().mapToLong(LaneRange::length).sum();
         if (positions <= mostPositions) {

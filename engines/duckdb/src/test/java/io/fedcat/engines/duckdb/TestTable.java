@@ -83,7 +83,9 @@ final class TestTable {
 
     /** Puts rows into a source. Those for files pass through the log, which must be empty, and become one file. */
     void put(String source, List<? extends Map<String, ?>> rows) {
-        new Ingester(context, source.equals(FILES) ? LOG : source).write(rows);
+        // The tests decide when a row store is rendered.
+        WorkerContext writer = source.equals(ROWS) ? context.withSegmenting(Segmenting.NEVER) : context;
+        new Ingester(writer, source.equals(FILES) ? LOG : source).write(rows);
         if (source.equals(FILES)) {
             move(LOG, FILES);
         }
