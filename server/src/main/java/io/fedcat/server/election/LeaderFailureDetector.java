@@ -52,6 +52,8 @@ public final class LeaderFailureDetector {
     /** Counted in looks and not in time, so that a node's own pause is not held against the leader. */
     private int silentLooks;
 
+    private long silentSinceNanos = System.nanoTime();
+
     /** Looks that the leader has answered since its last Raft message. It may be able to answer, and yet not to send. */
     private int unfedLooks;
 
@@ -192,7 +194,14 @@ public final class LeaderFailureDetector {
 
     private void standIfHeir() {
         if (doubts() && probeReply().isHeirAmong(heard.values(), disk.voters().size())) {
-            LOG.info("A majority has lost sight of the leader of term {}, so this node stands", term);
+            LOG.info(
+                    "A majority has lost sight of the leader of term {}, so this node stands. It has waited {} ms, in {}"
+                            + " looks. Recent pauses called for {} looks, and slow disks or links for {}",
+                    term,
+                    NANOSECONDS.toMillis(System.nanoTime() - silentSinceNanos),
+                    silentLooks,
+                    Math.round(tolerance.looks()),
+                    looksForDelay());
             candidacy.stand(term);
             trust(null);
         }
@@ -203,6 +212,7 @@ public final class LeaderFailureDetector {
         leader = newLeader;
         leaderHungUp = false;
         silentLooks = 0;
+        silentSinceNanos = System.nanoTime();
         // A leader that only answers must not wipe out what the others say of it.
         if (unfedLooks == 0) {
             heard.clear();
@@ -214,11 +224,15 @@ public final class LeaderFailureDetector {
      * would each find that they are the fittest. It still waits only half as long as the library's timer, so as to go first.
      */
     private boolean doubts() {
-        long looksForDelay = MILLISECONDS.toNanos(disk.health().electionDelayMs()) / 2 / lookNanos;
+        long looksForDelay = looksForDelay();
         boolean silent = silentLooks >= looksForDelay + (leaderHungUp ? 0 : tolerance.looks());
         boolean unfed =
                 unfedLooks >= looksForDelay + SuspicionTimeout.LOOKS_PER_ELECTION_TIMEOUT + tolerance.looksForPauses();
         return term == disk.term() && (silent || unfed);
+    }
+
+    private long looksForDelay() {
+        return MILLISECONDS.toNanos(disk.health().electionDelayMs()) / 2 / lookNanos;
     }
 
     private LeaderProbeReply probeReply() {
