@@ -57,7 +57,7 @@ final class Generator {
     private final Consumer<Throwable> alarm;
     private final List<TablePlan> tables;
     private final Popularity popularity;
-    private final Map<Integer, Watch> watches;
+    private final Watch watch;
     private final Meter meter = new Meter();
     private final TrafficMeter traffic = new TrafficMeter(meter);
     private final Queue<String> troubles = new ArrayBlockingQueue<>(MAX_TROUBLES);
@@ -79,7 +79,7 @@ final class Generator {
         this.alarm = alarm;
         tables = TablePlan.of(workload, plan.runId());
         popularity = new Popularity(workload);
-        watches = Watch.of(workload, popularity);
+        watch = Watch.of(workload, popularity);
         courier = new Courier(plan.share(), tables, link);
 
         subject = Subject.named(plan.system());
@@ -102,7 +102,7 @@ final class Generator {
                 courier::post);
         Draws draws = new Draws(workload.seed());
         writers = new Writers(
-                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), troubles::offer, alarm));
+                new Workshop(draws, meter, checker, watch, Threads.single("writers' timer"), troubles::offer, alarm));
         crowd = new Crowd(
                 new ReadingRoom(
                         readers,
@@ -111,7 +111,7 @@ final class Generator {
                         draws,
                         meter,
                         checker,
-                        watches,
+                        watch,
                         Threads.single("readers' timer"),
                         courier::post),
                 readerThreads,
@@ -216,12 +216,9 @@ final class Generator {
         books.shutdown();
         keepBooks();
         tally();
-        Map<Integer, byte[]> cuts = new HashMap<>();
         Map<Integer, byte[]> commits = new HashMap<>();
-        watches.forEach((table, watch) -> {
-            cuts.put(table, watch.cuts().toBytes());
-            commits.put(table, watch.commits().toBytes());
-        });
+        watch.commits().forEach((table, pulse) -> commits.put(table, pulse.toBytes()));
+        byte[] cuts = watch.cuts().toBytes();
         link.send(new Message.Closing(checker.checked(), writers.unsettled(), List.copyOf(troubles), cuts, commits));
     }
 

@@ -79,12 +79,8 @@ public sealed interface Message {
     /** What a generator has measured and found since its last tally, and its usage at the start of {@code second}. */
     record Tally(List<Cell> cells, Findings.Tally findings, int second, Usage usage) implements Message {}
 
-    /** A generator's last words, with the {@link Pulse}s of each watched table. */
-    record Closing(
-            long checked,
-            long unsettled,
-            List<String> troubles,
-            Map<Integer, byte[]> cuts,
-            Map<Integer, byte[]> commits)
+    /** A generator's last words, with the {@link Pulse}s of its {@code Watch}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Closing(long checked, long unsettled, List<String> troubles, byte[] cuts, Map<Integer, byte[]> commits)
             implements Message {}
 }

@@ -9,6 +9,7 @@ package io.fedcat.harness.bench.measure;
 public record Series(Measure measure, String kind, String part) {
     public static final Series LATE = of(Measure.LATE);
     public static final Series REFUSED = of(Measure.REFUSED);
+    public static final Series WATCHED = of(Measure.WATCHED_CUT);
     public static final Series READERS_CPU = of(Measure.READERS_CPU);
     public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
 
@@ -62,10 +63,6 @@ public record Series(Measure measure, String kind, String part) {
 
     public static Series publishLag(int group) {
         return new Series(Measure.PUBLISH_LAG, "", Integer.toString(group));
-    }
-
-    public static Series watched(int table) {
-        return new Series(Measure.WATCHED_CUT, Integer.toString(table), "");
     }
 
     private static Series of(Measure measure) {

@@ -141,9 +141,9 @@ public final class Crowd {
     private void ended(Ask ask, Reader reader, Series series, long wait) {
         long counted = wait > PATIENCE ? Timeline.NEVER : wait;
         room.meter().record(series, ask.intendedAt(), counted);
-        Watch watch = room.watches().get(ask.table().number());
-        if (watch != null) {
-            room.meter().record(watch.waits(), ask.intendedAt(), counted);
+        Watch watch = room.watch();
+        if (watch.isOnCut(ask.table().number(), ask.intendedAt())) {
+            room.meter().record(Series.WATCHED, ask.intendedAt(), counted);
             if (wait <= PATIENCE) {
                 watch.cuts().beat(ask.intendedAt() + wait);
             }

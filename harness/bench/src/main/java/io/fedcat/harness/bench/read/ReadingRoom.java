@@ -9,7 +9,6 @@ import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.model.table.Table;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
 
@@ -25,6 +24,6 @@ public record ReadingRoom(
         Draws draws,
         Meter meter,
         Checker checker,
-        Map<Integer, Watch> watches,
+        Watch watch,
         ScheduledExecutorService timer,
         BiConsumer<Integer, Table> scanner) {}

@@ -1,8 +1,8 @@
 package io.fedcat.harness.bench.report;
 
 import io.fedcat.harness.bench.measure.Measurements;
+import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.measure.Times;
-import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.measure.Window;
 import io.fedcat.harness.bench.run.Results;
 import io.fedcat.harness.bench.schedule.Timeline;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What a fault did to the table that was hottest when it began, from then until the next fault or the end of the run.
+ * What a fault did to the hottest table, from its beginning until the next fault or the end of the run.
  *
  * @param nodes those that it was dealt to, counted from 1
  * @param cutGapMs the longest time in which no client obtained a cut of the table
@@ -48,14 +48,13 @@ public record FaultEffect(
 
     private static FaultEffect of(Results results, Results.Dealt dealt, long next, long end) {
         Measurements all = results.measurements();
-        Watch watch = results.watchAt(dealt.fault().atS());
         int first = (int) (dealt.start() / Timeline.SECOND);
         double last = next == end ? (double) end / Timeline.SECOND : Math.floorDiv(next, Timeline.SECOND);
         Window window = new Window(first, Math.max(first + 1, last));
-        Times waits = all.sum(watch.waits(), window);
+        Times waits = all.sum(Series.WATCHED, window);
         int calmFrom = IntStream.range(first, window.secondAfter())
                 .filter(second ->
-                        all.sum(watch.waits(), Window.ofSecond(second)).percentile(99) > Capacity.MAX_P99_MS)
+                        all.sum(Series.WATCHED, Window.ofSecond(second)).percentile(99) > Capacity.MAX_P99_MS)
                 .map(second -> second + 1)
                 .max()
                 .orElse(first);
@@ -66,8 +65,8 @@ public record FaultEffect(
                 fromMs / 1000.0,
                 Math.floorDiv(Math.min(dealt.end(), end), MILLI) / 1000.0,
                 dealt.nodes().stream().map(node -> node + 1).toList(),
-                watch.cuts().longestGapMs(fromMs, toMs, (int) (end / MILLI)),
-                watch.commits().longestGapMs(fromMs, toMs, (int) (end / MILLI)),
+                results.watchedCuts().longestGapMs(fromMs, toMs, (int) (end / MILLI)),
+                results.watchedCommitsAt(dealt.fault().atS()).longestGapMs(fromMs, toMs, (int) (end / MILLI)),
                 waits.percentile(100),
                 waits.failed(),
                 calmFrom == window.secondAfter() ? Double.POSITIVE_INFINITY : Math.max(0, 1000 * calmFrom - fromMs),

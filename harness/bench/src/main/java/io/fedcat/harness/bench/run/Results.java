@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.harness.bench.check.Findings;
 import io.fedcat.harness.bench.generator.Message;
 import io.fedcat.harness.bench.measure.Measurements;
+import io.fedcat.harness.bench.measure.Pulse;
 import io.fedcat.harness.bench.measure.UsageLog;
 import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.schedule.Popularity;
@@ -12,7 +13,6 @@ import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.workload.Fault;
 import io.fedcat.harness.bench.workload.Workload;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -23,7 +23,7 @@ public final class Results {
 
     private final Workload workload;
     private final Popularity popularity;
-    private final Map<Integer, Watch> watches;
+    private final Watch watch;
     private final Measurements measurements = new Measurements();
     private final Findings findings = new Findings();
     private final List<UsageLog> nodes = new CopyOnWriteArrayList<>();
@@ -36,16 +36,20 @@ public final class Results {
     Results(Workload workload) {
         this.workload = workload;
         this.popularity = new Popularity(workload);
-        this.watches = Watch.of(workload, popularity);
+        this.watch = Watch.of(workload, popularity);
     }
 
     public Workload workload() {
         return workload;
     }
 
-    /** The table that was hottest at the start, or at a fault's planned time. */
-    public Watch watchAt(double seconds) {
-        return requireNonNull(watches.get(popularity.hottest(Timeline.seconds(seconds))));
+    public Pulse watchedCuts() {
+        return watch.cuts();
+    }
+
+    /** Of the table that was hottest at a fault's planned time. */
+    public Pulse watchedCommitsAt(double seconds) {
+        return requireNonNull(watch.commits().get(popularity.hottest(Timeline.seconds(seconds))));
     }
 
     public Measurements measurements() {
@@ -91,9 +95,9 @@ public final class Results {
         checked.add(closing.checked());
         unsettled.add(closing.unsettled());
         troubles.addAll(closing.troubles());
-        watches.forEach((table, watch) -> {
-            watch.cuts().add(requireNonNull(closing.cuts().get(table)));
-            watch.commits().add(requireNonNull(closing.commits().get(table)));
-        });
+        watch.cuts().add(closing.cuts());
+        watch.commits()
+                .forEach((table, pulse) ->
+                        pulse.add(requireNonNull(closing.commits().get(table))));
     }
 }

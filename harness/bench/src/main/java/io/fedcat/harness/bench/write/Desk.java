@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.fedcat.harness.bench.check.CheckedClient;
 import io.fedcat.harness.bench.check.SimulatedStores;
 import io.fedcat.harness.bench.check.TableRecord;
+import io.fedcat.harness.bench.measure.Pulse;
 import io.fedcat.harness.bench.measure.Series;
-import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.schedule.Dues;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
@@ -197,9 +197,9 @@ final class Desk {
 
     private void saved(long ticket, Change change, long version) {
         workshop.checker().saved(plan.number(), version);
-        Watch watch = workshop.watches().get(plan.number());
-        if (watch != null) {
-            watch.commits().beat(timeline.now());
+        Pulse watched = workshop.watch().commits().get(plan.number());
+        if (watched != null) {
+            watched.beat(timeline.now());
         }
         record.saved(ticket, change, version);
     }

@@ -4,7 +4,6 @@ import io.fedcat.harness.bench.check.Checker;
 import io.fedcat.harness.bench.measure.Meter;
 import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.schedule.Draws;
-import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
@@ -18,7 +17,7 @@ public record Workshop(
         Draws draws,
         Meter meter,
         Checker checker,
-        Map<Integer, Watch> watches,
+        Watch watch,
         ScheduledExecutorService timer,
         Consumer<String> troubles,
         Consumer<Throwable> alarm) {}
