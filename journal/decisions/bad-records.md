@@ -26,6 +26,11 @@ A lane that waits does so from the start of its fetch and not from the record, s
 - I took the publisher for the only one that publishes a log. A salvage does too, up to the log's end, and now screens. I found that by reading, after a failure of the simulation whose cause I did not trace to the end.
 - The simulation's step first switched the setting on in the middle of a history. A restore can undo that, as it does any change of a definition. A third of the histories now have it from the start.
 
+## What was run
+
+The simulation passed its seeds 0 to 69. Tidewater ran once with `--bad-percent 2`, at 1,000 events a second on three cores of a machine with a load above 100, so its times say nothing.
+Of 3,138 checks three failed, each a snapshot with 2 to 4% fewer rows than positions: the benchmark still took every position for a row there. It now asks its ledger.
+
 ## Left to do
 
 A record that is published dead normally reaches no file, so its masks are empty and the front stays at format 2. But it may fit a later schema and be copied then, so

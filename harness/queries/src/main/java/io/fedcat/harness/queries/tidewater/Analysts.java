@@ -68,6 +68,9 @@ final class Analysts implements AutoCloseable {
             return;
         }
         Feed.Acknowledged event = feed.newest(lane).orElseThrow();
+        if (ledger.isBad(lane, event.position())) {
+            return;
+        }
         Question question = Question.forNewEvent(ledger, lane, event.position());
         while (Crew.since(event.atNanos()).compareTo(GIVE_UP) < 0) {
             try {

@@ -53,6 +53,7 @@ final class FrontLoad implements AutoCloseable {
     private final RequestOptions request;
     private final FileIO bucket;
     private final Timetable timetable;
+    private final Ledger ledger;
     private final Logbook logbook;
     private final Cuts cuts;
     private final ExecutorService checking = Executors.newFixedThreadPool(4);
@@ -61,7 +62,8 @@ final class FrontLoad implements AutoCloseable {
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
 
-    FrontLoad(Vertx vertx, int port, FileIO bucket, Timetable timetable, Logbook logbook, Cuts cuts) {
+    FrontLoad(Vertx vertx, int port, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts) {
+        this.ledger = ledger;
         this.http = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS));
         this.request = new RequestOptions()
                 .setMethod(HttpMethod.GET)
@@ -69,7 +71,7 @@ final class FrontLoad implements AutoCloseable {
                 .setPort(port)
                 .setURI("/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name()));
         this.bucket = bucket;
-        this.timetable = timetable;
+        this.timetable = ledger.timetable();
         this.logbook = logbook;
         this.cuts = cuts;
     }
@@ -142,7 +144,8 @@ final class FrontLoad implements AutoCloseable {
         if (seen.putIfAbsent(snapshot, true) == null) {
             checking.execute(() -> {
                 try {
-                    long expected = Cuts.total(cuts.endsAt(snapshot.version()).join());
+                    long expected =
+                            ledger.below(cuts.endsAt(snapshot.version()).join()).rows();
                     long found = records(snapshot.manifestList()).stream()
                             .mapToLong(manifest -> (Long) manifest.get("added_rows_count")
                                     + (Long) manifest.get("existing_rows_count"))

@@ -70,7 +70,7 @@ final class Run {
         rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic);
         analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore);
         testbed.onClose(analysts::close);
-        front = new FrontLoad(eventLoop(), deployment.frontPort.number(), deployment.bucket, timetable, logbook, cuts);
+        front = new FrontLoad(eventLoop(), deployment.frontPort.number(), deployment.bucket, ledger, logbook, cuts);
         testbed.onClose(front::close);
         meter = new Meter(deployment::processes);
     }
