@@ -44,6 +44,8 @@ final class RelocationCheck {
                 }
             } else if (store instanceof FileStore files) {
                 relocated.files().edits().dead().forEach(files.deadFiles()::read);
+                badRecordsIn(stores, table, relocated.name())
+                        .forEach(name -> files.badRecords().read(name));
                 // Manifests name data files by their full paths, which a move of the store does not change.
                 Projection noColumns = Projection.of(scan.table(), relocated, List.of());
                 try (Stream<DataFile> listed = files.list(relocated.files(), noColumns)) {
@@ -78,6 +80,17 @@ final class RelocationCheck {
             return old.kind() != SourceKind.LOG && stores.open(table, old).isSalvaged();
         } catch (StoreException perhapsWhyItIsRelocated) {
             return false;
+        }
+    }
+
+    private static List<String> badRecordsIn(Stores stores, Table table, String name) {
+        Source old = table.source(name);
+        try {
+            return old.showsAttachedTable()
+                    ? List.of()
+                    : stores.files(table, old).badRecords().names();
+        } catch (StoreException perhapsWhyItIsRelocated) {
+            return List.of();
         }
     }
 

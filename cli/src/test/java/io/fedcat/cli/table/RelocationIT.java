@@ -65,7 +65,7 @@ class RelocationIT {
     }
 
     @Test
-    void aSalvagedStoreIsNotRelocatedWithoutItsKeepMark(@TempDir Path dir) throws IOException {
+    void aStoreIsNotRelocatedWithoutItsKeepMarkOrItsBadRecords(@TempDir Path dir) throws IOException {
         Path old = dir.resolve("old");
         try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
                         .nodes(1)
@@ -94,6 +94,13 @@ class RelocationIT {
                     table, files.at(copy(old, dir.resolve("copy")).toString()));
             stores.files(table, files).discardKept(1);
             RelocationCheck.require(table, withoutTheMark);
+
+            String bad = stores.files(table, files).badRecords().write(2, 0, new byte[0]);
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> RelocationCheck.require(table, withoutTheMark))
+                    .withMessageContainingAll("bad records", bad);
+            RelocationCheck.require(
+                    table, files.at(copy(old, dir.resolve("whole")).toString()));
         }
     }
 
