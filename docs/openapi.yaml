@@ -992,6 +992,15 @@ components:
       properties:
         id: {$ref: "#/components/schemas/SchemaId"}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        upsert: {$ref: "#/components/schemas/Upsert"}
+    Upsert:
+      description: Only a keyed table has it. Each cut then shows at most one row for each key, and a publish needs an edit before it in its commit.
+      type: object
+      required: [order_by, format, remember_deletes]
+      properties:
+        order_by: {type: array, maxItems: 4, items: {type: integer}, description: "The ids of the columns that tell a record's order."}
+        format: {enum: [plain, debezium]}
+        remember_deletes: {type: integer, description: How many of the latest deletes a replay cannot undo.}
     Column:
       type: object
       required: [id, name, type, key]
@@ -1145,6 +1154,7 @@ components:
         - $ref: "#/components/schemas/AddLanes"
         - $ref: "#/components/schemas/SetBadRecords"
         - $ref: "#/components/schemas/SetMovePolicy"
+        - $ref: "#/components/schemas/SetUpsert"
         - $ref: "#/components/schemas/SetProgress"
     LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
     LaneRange:
@@ -1267,6 +1277,7 @@ components:
         rows: {$ref: "#/components/schemas/Number", description: Those of the manifest.}
         reset: {type: boolean, description: "Lets `dead` hold fewer origins than it absorbs, so that rows may return."}
         screened: {$ref: "#/components/schemas/Identifier", description: "A log that the change before this one publishes to, under the same token. The edit kills only positions of that publish, and needs no edit claim."}
+        graves: {$ref: "#/components/schemas/Text", description: "A file of the keys that were deleted from a keyed table. It is listed as a dead file of 0 origins."}
     Alter:
       description: Changes the schema and every mapping together.
       type: object
@@ -1346,6 +1357,14 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         columns: {type: array, minItems: 1, maxItems: 32768, items: {$ref: "#/components/schemas/ColumnSpec"}}
         sources: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SourceSpec"}}
+        upsert: {$ref: "#/components/schemas/UpsertSpec"}
+    UpsertSpec:
+      description: Makes a table keyed. It needs format level 12.
+      type: object
+      properties:
+        order_by: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/Identifier"}}
+        format: {enum: [plain, debezium], default: plain}
+        remember_deletes: {type: integer, minimum: 0, maximum: 20000000, description: Left out for a million.}
     ColumnSpec:
       type: object
       required: [name, type]
@@ -1457,6 +1476,16 @@ components:
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
         move: {$ref: "#/components/schemas/MovePolicy", description: Left out if the rows are to stay.}
+    SetUpsert:
+      description: Changes whether and how a table is keyed. With `upsert`, an edit that leaves each key one row must come before it in the commit.
+      type: object
+      required: [type, table, schema_id]
+      properties:
+        type: {const: set_upsert}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        upsert: {$ref: "#/components/schemas/UpsertSpec"}
+        end: {$ref: "#/components/schemas/LaneVector", description: "That of the table's log when the edit's rows were read."}
     SetProgress:
       description: >-
         Creates, replaces or removes a note, in which repeatable work records how far it has come. It needs `write` and no

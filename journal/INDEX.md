@@ -59,6 +59,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
+| [A keyed table's publisher resolves its records](decisions/keyed-tables.md) | 2027-01-08 | in use |  |
 
 ## Decisions: queries
 

@@ -92,10 +92,11 @@ class ArchitectureTest {
 
     /** They look for rows with a scan of the table. */
     @Test
-    void amongTheWorkersOnlyRecoveryCorrectionsAndPurgesUseAnEngine() {
+    void amongTheWorkersOnlyRecoveryCorrectionsKeysAndPurgesUseAnEngine() {
         noClasses()
                 .that(inModules(Stream.of("workers"))
-                        .and(not(inModules(Stream.of("workers.recovery", "workers.correct", "workers.purge")))))
+                        .and(not(inModules(
+                                Stream.of("workers.recovery", "workers.correct", "workers.keyed", "workers.purge")))))
                 .should()
                 .dependOnClassesThat(inModules(Stream.of("engines")))
                 .check(CLASSES);

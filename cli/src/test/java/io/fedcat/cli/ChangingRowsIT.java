@@ -10,18 +10,20 @@ import java.time.Duration;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the commands of docs/changing-rows.md. */
+/** Runs the commands of the guides to changing rows. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChangingRowsIT {
     private static final Pattern WORD = Pattern.compile("\"([^\"]*)\"|(\\S+)");
 
-    @Test
-    void everyCommandWorksAndPrintsWhatTheGuideSays(@TempDir Path dir) throws IOException {
-        String guide = Files.readString(Path.of("..", "docs", "changing-rows.md"));
+    @ParameterizedTest
+    @ValueSource(strings = {"changing-rows.md", "keyed-tables.md"})
+    void everyCommandWorksAndPrintsWhatTheGuideSays(String page, @TempDir Path dir) throws IOException {
+        String guide = Files.readString(Path.of("..", "docs", page));
         StringBuilder output = new StringBuilder();
         try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
                 .nodes(1)

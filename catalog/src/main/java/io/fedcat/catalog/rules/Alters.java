@@ -10,6 +10,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -48,6 +49,7 @@ final class Alters {
         List<Source> sources =
                 editing.mappings.values().stream().map(MappingEditor::build).toList();
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
+        KeyedDefinition.require(altered);
         TableState next = state.with(altered, editing.columns.lastId());
         for (Map.Entry<String, MappingEditor> mapping : editing.mappings.entrySet()) {
             next = next.withMarks(mapping.getKey(), mapping.getValue().marks());
@@ -64,7 +66,9 @@ final class Alters {
                     ? SchemaEdit.Add.uniqueEnding(draft.version(), add.salt() == 0 ? draft.salt() : add.salt())
                     : "";
             boolean besideAttached = table.sources().stream().anyMatch(Source::showsAttachedTable);
-            mappings.values().forEach(mapping -> mapping.add(added, ending, besideAttached));
+            mappings.values()
+                    .forEach(mapping -> mapping.add(
+                            added, ending, besideAttached, table.schema().recordFormat()));
             return "add %s %.200s".formatted(added.name(), added.type());
         }
         Column column = columns.get(edit.column());
@@ -89,6 +93,7 @@ final class Alters {
                         "expected a scalar column to remap in the files of '%s'; found '%s', whose inner fields no other field has",
                         remap.source(), column.name());
             }
+            KeyedRules.requireRemappable(table, table.source(remap.source()), column);
             requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field(), draft.level());
             return "remap " + column.name() + " in " + remap.source();
         }

@@ -22,6 +22,7 @@ import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SetBadRecords;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
@@ -117,6 +118,8 @@ public final class Committer {
             return Definitions.setBadRecords(draft, set);
         } else if (change instanceof SetMovePolicy set) {
             return Definitions.setMovePolicy(draft, set);
+        } else if (change instanceof SetUpsert set) {
+            return KeyedRules.set(draft, set);
         }
         return Definitions.addLanes(draft, (AddLanes) change);
     }

@@ -19,7 +19,9 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -44,11 +46,13 @@ final class Definitions {
         }
         ColumnEditor editor = new ColumnEditor(List.of(), 0);
         create.columns().forEach(column -> editor.add(column.name(), column.type(), column.key()));
+        Schema plain = new Schema(draft.version(), editor.build());
+        Upsert upsert = create.upsert() == null ? null : create.upsert().in(plain);
         Table table = new Table(
                 create.table(),
                 draft.newTableId(),
                 0,
-                new Schema(draft.version(), editor.build()),
+                new Schema(plain.id(), plain.columns(), upsert),
                 List.of(),
                 draft.catalogId());
         for (SourceSpec spec : create.sources()) {
@@ -102,7 +106,9 @@ final class Definitions {
             Limits.atMost(
                     "logs in the life of a table", state.intake().detached().size() + logs, Limits.LOGS_EVER);
             state = state.with(state.tally().plusSkipped(source.name(), neverPublishedOf(state, source)));
+            TableState unadmitted = state;
             state = LogOverlap.admit(state, source, attach, draft.hasEdited(attach.table()));
+            KeyedRules.requireResumable(unadmitted, state.table(), state.table().source(source.name()));
         }
         define(draft, state);
         return new History.Note(
@@ -323,6 +329,7 @@ final class Definitions {
 
     /** An alter is spared this check, which reads the whole table. */
     private static void define(Draft draft, TableState state) {
+        KeyedDefinition.require(state.table());
         for (Source source : state.table().sources()) {
             if (source.move() != null) {
                 source.move().requireIn(state.table(), source);
@@ -427,6 +434,7 @@ final class Definitions {
     /** The table under a new schema. */
     static Table redefined(Table table, long version, List<Column> columns, List<Source> sources) {
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
-        return table.with(table.changedAt(), new Schema(version, columns), sources);
+        return table.with(
+                table.changedAt(), new Schema(version, columns, table.schema().upsert()), sources);
     }
 }

@@ -18,6 +18,7 @@ import io.fedcat.model.table.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Rule 9: edits take turns, with each other and with corrections. Hand-offs and folds keep origins, so they never conflict with one.
@@ -45,6 +46,7 @@ final class EditRules {
             Limits.atMost("rows that edits have added", before.written() + edit.rows(), Long.MAX_VALUE / 2);
             store = HandOffs.addManifest(
                     state, store.name(), edit.token(), new Manifest(edit.manifest(), edit.rows(), edit.schemaId()));
+            state = KeyedRules.withNewKeys(state);
         }
         long count = before.count() + (edit.screened() == null ? 1 : 0);
         List<DeadFile> dead = deadAfter(before, edit);
@@ -112,8 +114,9 @@ final class EditRules {
     private static List<DeadFile> deadAfter(Edits before, Edit edit) {
         Map<String, DeadFile> listed = new LinkedHashMap<>();
         before.dead().forEach(file -> listed.put(file.path(), file));
-        DeadFile added = edit.dead();
-        if (added != null) {
+        DeadFile graves = edit.graves() == null ? null : new DeadFile(edit.graves(), 0);
+        for (DeadFile added : Stream.concat(Stream.ofNullable(edit.dead()), Stream.ofNullable(graves))
+                .toList()) {
             Fence.requireOwnFile(edit.token(), added.path());
             if (listed.putIfAbsent(added.path(), added) != null
                     || edit.absorbs().contains(added.path())) {
@@ -131,7 +134,7 @@ final class EditRules {
             }
             absorbed += taken.origins();
         }
-        long kept = added == null ? 0 : added.origins();
+        long kept = edit.dead() == null ? 0 : edit.dead().origins();
         if (kept < absorbed && !edit.reset()) {
             throw ErrorCode.MALFORMED.exception(
                     "expected a dead file with at least the %d origins that it absorbs; found %d", absorbed, kept);

@@ -6,6 +6,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -62,9 +63,9 @@ final class MappingEditor {
      * @param uniqueEnding what its key in a log ends in, if that is to be one that no record has yet. Otherwise it is empty.
      * @param besideAttached whether the table has attached history
      */
-    void add(Column column, String uniqueEnding, boolean besideAttached) {
+    void add(Column column, String uniqueEnding, boolean besideAttached, Upsert.Format format) {
         if (source.kind() == SourceKind.LOG) {
-            byColumn.put(logField(column, uniqueEnding));
+            byColumn.put(logField(column, uniqueEnding, format));
             marks = marks.added(column.id(), source.lanes().end());
             // Any key but a unique one may be in earlier records, so readers must be told where those end.
             if (uniqueEnding.isEmpty()) {
@@ -220,8 +221,8 @@ final class MappingEditor {
                 || name.equals(source.fieldBesideAttached(column));
     }
 
-    private Field logField(Column column, String ending) {
-        String stem = Source.freshField(source.kind(), source.fieldOffset(), column);
+    private Field logField(Column column, String ending, Upsert.Format format) {
+        String stem = format.pathOf(Source.freshField(source.kind(), source.fieldOffset(), column));
         while (isTaken(stem + ending)) {
             stem = stem + "_" + column.id();
         }

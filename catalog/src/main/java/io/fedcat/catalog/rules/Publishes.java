@@ -24,6 +24,7 @@ final class Publishes {
     static Note apply(Draft draft, Publish publish) {
         TableState state = draft.get(publish.table());
         Source source = state.table().source(publish.source());
+        KeyedRules.requirePublishable(draft, state.table(), publish);
         if (source.kind() == SourceKind.ROWS) {
             SchemaFit.count(draft, state.table(), source, publish.schemaId());
         }

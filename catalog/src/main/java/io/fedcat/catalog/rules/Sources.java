@@ -37,13 +37,15 @@ final class Sources {
         MappingEditor mapping = new MappingEditor(unmapped, Marks.NONE, version);
         Set<String> besideAttached = idsBesideAttached(table);
         for (Column column : table.schema().columns()) {
-            String field = spec.mapping().isEmpty()
-                    ? defaultField(unmapped, column, besideAttached)
-                    : named.remove(ColumnEditor.key(column.name()));
+            String usual = defaultField(unmapped, column, besideAttached);
+            usual = spec.kind() == SourceKind.LOG
+                    ? table.schema().recordFormat().pathOf(usual)
+                    : usual;
+            String field = spec.mapping().isEmpty() ? usual : named.remove(ColumnEditor.key(column.name()));
             if (field == null && !(spec.kind() == SourceKind.LOG && level.has(FormatLevel.LEVEL_12))) {
                 throw badMapping(spec, "none for", column.name());
             }
-            mapping.map(column, field == null ? defaultField(unmapped, column, besideAttached) : field, level);
+            mapping.map(column, field == null ? usual : field, level);
         }
         if (!named.isEmpty()) {
             throw badMapping(

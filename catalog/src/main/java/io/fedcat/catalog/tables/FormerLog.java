@@ -3,6 +3,7 @@ package io.fedcat.catalog.tables;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.TableDelta;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -24,6 +25,11 @@ public record FormerLog(Table table, LaneVector attachedAt) {
 
     public Source log() {
         return table.sources().get(0);
+    }
+
+    public FormerLog unkeyed() {
+        Schema plain = new Schema(table.schema().id(), table.schema().columns());
+        return new FormerLog(table.with(table.changedAt(), plain, table.sources()), attachedAt);
     }
 
     long estimatedBytes() {

@@ -21,6 +21,7 @@ import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.report.HealthList;
@@ -66,7 +67,8 @@ public final class TableCommand extends CatalogCommand {
     record Definition(
             TableName table,
             List<ColumnSpec> columns,
-            @Omittable List<SourceSpec> sources) {}
+            @Omittable List<SourceSpec> sources,
+            @Omittable @Nullable UpsertSpec upsert) {}
 
     @Command(description = "Create a table from a file such as examples/shipment_events.yaml.")
     void create(@Mixin InputFile file, @Mixin StoreDirectory stores, @Mixin StoreProbe probe) throws IOException {
@@ -93,7 +95,8 @@ public final class TableCommand extends CatalogCommand {
                         new CreateTable(
                                 table.table(),
                                 table.columns(),
-                                sources.stream().map(probe::marked).toList()))),
+                                sources.stream().map(probe::marked).toList(),
+                                table.upsert()))),
                 "Created " + table.table());
     }
 
@@ -135,7 +138,7 @@ public final class TableCommand extends CatalogCommand {
         print(
                 table,
                 TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table)
-                        + TableText.movePolicies(table));
+                        + TableText.movePolicies(table) + TableText.upsert(table));
     }
 
     @Command(
@@ -320,6 +323,18 @@ public final class TableCommand extends CatalogCommand {
                     + " If one is missing, run 'fedcat publisher --once' for it first, or it would lose rows");
         }
         note("collectors may now delete the records that all of these have let go. A topic also needs ?trim=true");
+    }
+
+    @Command(description = "Make a table keyed, so that each key has one row, which later records replace or delete.")
+    void upsert(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Mixin UpsertOptions options,
+            @Mixin LocationsOption locations) {
+        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
+            UpsertOptions.Result result = options.apply(
+                    WorkerContext.of(catalog(), stores, name, user()).withListener(event -> {}));
+            print(result, result.text());
+        }
     }
 
     @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")

@@ -8,6 +8,7 @@ import io.fedcat.cli.support.Text;
 import io.fedcat.model.report.History;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -65,6 +66,22 @@ final class TableText {
                 .map(source -> "\nRows move from '" + source.name() + "' " + source.move() + ".")
                 .collect(joining());
         return lines.isEmpty() ? "" : "\n" + lines;
+    }
+
+    /** A paragraph on how the table is keyed, or nothing. */
+    static String upsert(Table table) {
+        Upsert upsert = table.schema().upsert();
+        if (upsert == null) {
+            return "";
+        }
+        String order = table.schema().orderColumns().stream().map(Column::name).collect(joining(", "));
+        return "\n\nEach key has one row. Records are of the format %s, and %s."
+                .formatted(
+                        upsert.format(),
+                        order.isEmpty()
+                                ? "the later one wins"
+                                : "ordered by %s. The last %s deletes are remembered"
+                                        .formatted(order, upsert.rememberDeletes()));
     }
 
     /** Every lane, or every manifest. */

@@ -27,6 +27,7 @@ import io.fedcat.model.table.TableName;
     @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes"),
     @JsonSubTypes.Type(value = SetBadRecords.class, name = "set_bad_records"),
     @JsonSubTypes.Type(value = SetMovePolicy.class, name = "set_move_policy"),
+    @JsonSubTypes.Type(value = SetUpsert.class, name = "set_upsert"),
     @JsonSubTypes.Type(value = SetProgress.class, name = "set_progress")
 })
 public sealed interface Change
@@ -45,6 +46,7 @@ public sealed interface Change
                 AddLanes,
                 SetBadRecords,
                 SetMovePolicy,
+                SetUpsert,
                 SetProgress {
     TableName table();
 

@@ -8,6 +8,7 @@ import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param reset lets {@code dead} hold fewer origins than it absorbs. A salvage needs that to give up a lost dead file.
  * @param screened a log that the same commit has just published to, under the same token. The edit then kills only positions of that
  *     publish, which no cut has shown. So it needs no edit claim and no {@code editsBefore}, and conflicts with no other edit.
+ * @param graves a file of the keys that were deleted from a keyed table. It is listed as a dead file without origins.
  */
 public record Edit(
         TableName table,
@@ -38,7 +40,8 @@ public record Edit(
         @Omittable @Nullable String manifest,
         @Omittable long rows,
         @Omittable boolean reset,
-        @Omittable @Nullable String screened)
+        @Omittable @Nullable String screened,
+        @Omittable @Nullable String graves)
         implements Change, Fenced {
     public Edit {
         Limits.identifier("a source name", source);
@@ -57,6 +60,9 @@ public record Edit(
             Limits.text("a manifest", manifest);
             Limits.between("the rows of an edit", rows, 1, Limits.ROWS_PER_EDIT);
         }
+        if (graves != null) {
+            Limits.text("a file of graves", graves);
+        }
         if (screened != null) {
             Limits.identifier("a source name", screened);
             if (dead == null || manifest != null || reset || editsBefore != 0 || readAt != 0) {
@@ -64,6 +70,48 @@ public record Edit(
                         "expected a screening edit to have a dead file, and no manifest, reset, edits_before or read_at; found otherwise");
             }
         }
+    }
+
+    /** One that leaves no graves. */
+    public Edit(
+            TableName table,
+            String source,
+            long token,
+            long schemaId,
+            long editsBefore,
+            long readAt,
+            List<String> absorbs,
+            @Nullable DeadFile dead,
+            @Nullable String manifest,
+            long rows,
+            boolean reset,
+            @Nullable String screened) {
+        this(table, source, token, schemaId, editsBefore, readAt, absorbs, dead, manifest, rows, reset, screened, null);
+    }
+
+    public Edit resetting() {
+        return new Edit(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                true,
+                screened,
+                graves);
+    }
+
+    /** This edit with a file of graves, or with none, in place of these. */
+    public Edit withGraves(@Nullable String path, List<DeadFile> replaced) {
+        List<String> all = Stream.concat(absorbs.stream(), replaced.stream().map(DeadFile::path))
+                .toList();
+        return new Edit(
+                table, source, token, schemaId, editsBefore, readAt, all, dead, manifest, rows, reset, screened, path);
     }
 
     @Override

@@ -3,7 +3,9 @@ package io.fedcat.model.change;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
+import java.util.List;
 
 /**
  * The positions {@code [from, to)} of one lane.
@@ -30,6 +32,17 @@ public record LaneRange(
         LaneBounds bounds = source.lanes();
 
         return new LaneRange(lane, bounds.start().get(lane), bounds.end().get(lane), bounds.revisionOf(lane));
+    }
+
+    /** The bounds of a log once these ranges have been published. */
+    public static LaneBounds appended(LaneBounds bounds, List<LaneRange> grown) {
+        LaneVector.Editor end = bounds.end().edit(bounds.count());
+        LaneVector.Editor revision = bounds.revision().edit(bounds.count());
+        for (LaneRange range : grown) {
+            end.set(range.lane(), range.to());
+            revision.set(range.lane(), range.revision());
+        }
+        return new LaneBounds(bounds.start(), end.build(), revision.build(), bounds.identity());
     }
 
     public long length() {

@@ -6,6 +6,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.ListDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.CatalogId;
@@ -56,6 +57,9 @@ public final class TableDelta {
     private static final int HAS_MARKER = 2;
     private static final int SETS_ASIDE = 4;
 
+    /** Added to the count of a keyed table's sources. */
+    private static final int KEYED = 64;
+
     private TableDelta() {}
 
     /** The base to use when the reader holds nothing. */
@@ -76,7 +80,11 @@ public final class TableDelta {
                 .number(target.changedAt())
                 .number(target.schema().id());
         ListDelta.write(out, base.schema().columns(), target.schema().columns(), Column.PACKING);
-        out.number(target.sources().size());
+        Upsert upsert = target.schema().upsert();
+        out.number(target.sources().size() + (upsert == null ? 0 : KEYED));
+        if (upsert != null) {
+            upsert.write(out);
+        }
         for (int i = 0; i < target.sources().size(); i++) {
             Source source = target.sources().get(i);
             boolean known =
@@ -108,9 +116,12 @@ public final class TableDelta {
                 : new CatalogId(base.catalogId().bits() ^ otherBits);
         long id = in.number();
         long changedAt = in.number();
-        Schema schema = new Schema(
-                in.number(), ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Column.PACKING));
-        Source[] sources = new Source[in.upTo(Limits.SOURCES_PER_TABLE)];
+        long schemaId = in.number();
+        List<Column> columns = ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Column.PACKING);
+        int form = in.upTo(KEYED + Limits.SOURCES_PER_TABLE);
+        Schema schema = new Schema(schemaId, columns, form < KEYED ? null : Upsert.read(in));
+        Limits.between("the sources of a table", form % KEYED, 0, Limits.SOURCES_PER_TABLE);
+        Source[] sources = new Source[form % KEYED];
         for (int i = 0; i < sources.length; i++) {
             boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
             Source old = known ? base.sources().get(i) : readStore(in);

@@ -36,4 +36,9 @@ public record DeadFile(String path, long origins) {
     public boolean wasScreened() {
         return path.contains(SCREENED);
     }
+
+    /** Such a file has no origins, and only a keyed table's writers read it. */
+    public boolean holdsGraves() {
+        return origins == 0;
+    }
 }

@@ -44,6 +44,15 @@ public record Edits(
                 dead.stream().filter(file -> !files.contains(file)).toList());
     }
 
+    /** The dead files that readers need. */
+    public List<DeadFile> ofOrigins() {
+        return dead.stream().filter(file -> !file.holdsGraves()).toList();
+    }
+
+    public List<DeadFile> ofGraves() {
+        return dead.stream().filter(DeadFile::holdsGraves).toList();
+    }
+
     public long deadOrigins() {
         return dead.stream().mapToLong(DeadFile::origins).sum();
     }

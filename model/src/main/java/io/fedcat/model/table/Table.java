@@ -41,11 +41,17 @@ public record Table(
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
         return edits().any()
+                        || keyed()
                         || schema.hasNestedColumns()
                         || sources.stream().anyMatch(Source::setsAside)
                         || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
                 ? FormatLevel.LEVEL_12
                 : FormatLevel.OLDEST;
+    }
+
+    /** Whether each cut shows at most one row for each key. See {@link io.fedcat.model.schema.Upsert}. */
+    public boolean keyed() {
+        return schema.upsert() != null;
     }
 
     /** The first file store that is the table's own. It holds the table's edits, and cannot be detached once there are any. */

@@ -12,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.keyed.KeyChanges;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
@@ -59,9 +60,10 @@ public final class Editor {
         RowChanges changes = plan.get();
         Patience patience = new Patience(context.patience());
         while (!changes.isEmpty()) {
+            KeyChanges keys = new KeyChanges(context.stores(), changes);
             try (Turn turn = Turn.await(context, homeOf(changes.read()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
                 while (!changes.isEmpty()) {
-                    Optional<Problem> refusal = commit(turn, changes, alongside);
+                    Optional<Problem> refusal = commit(turn, changes, keys, alongside);
                     if (refusal.isEmpty()) {
                         return new Saved(turn.savedVersion(), changes.killed().size(), changes.addedRows());
                     }
@@ -73,6 +75,7 @@ public final class Editor {
                     if (code == ErrorCode.CLAIM_ENDED) {
                         break;
                     }
+                    keys = new KeyChanges(context.stores(), changes);
                 }
             }
         }
@@ -91,7 +94,7 @@ public final class Editor {
                         table.name()));
     }
 
-    private Optional<Problem> commit(Turn turn, RowChanges changes, Supplier<List<Change>> alongside) {
+    private Optional<Problem> commit(Turn turn, RowChanges changes, KeyChanges keys, Supplier<List<Change>> alongside) {
         Table table = turn.table();
         Table read = changes.read();
         if (table.schema().id() != read.schema().id() || table.restoredAt() != read.restoredAt()) {
@@ -107,6 +110,7 @@ public final class Editor {
                     ErrorCode.BOUND_BEHIND,
                     "expected the rows of %s to stay as they were read; found some changed".formatted(table.name())));
         }
+        keys.requireStillFree(table);
         ConfirmedRows.requireShown(context, table, homeOf(table), turn.token());
         List<Change> all = new ArrayList<>();
         all.add(StagedEdit.of(
@@ -114,8 +118,9 @@ public final class Editor {
                 table,
                 turn.token(),
                 killed,
-                changes.added(),
-                killed.isEmpty() ? 0 : changes.version()));
+                StagedEdit.readerOf(changes.added()),
+                killed.isEmpty() ? 0 : changes.version(),
+                keys.graves()));
         all.addAll(alongside.get());
         long rows = Math.max(killed.size(), changes.addedRows());
         String what = "an edit of " + rows + " rows";

@@ -1,5 +1,7 @@
 package io.fedcat.workers.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
@@ -8,17 +10,20 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /** Writes the files of an {@link Edit}. Nothing shows them until it has been saved. */
 public final class StagedEdit {
@@ -31,20 +36,31 @@ public final class StagedEdit {
      * @param readAt see {@link Edit#readAt}
      */
     public static Edit of(Stores stores, Table table, long token, DeadSet killed, List<Batch> added, long readAt) {
+        return of(stores, table, token, killed, readerOf(added), readAt, new Graves(0));
+    }
+
+    /** @param graves of the keys that it deletes from a keyed table */
+    public static Edit of(
+            Stores stores,
+            Table table,
+            long token,
+            DeadSet killed,
+            Optional<BatchReader> added,
+            long readAt,
+            Graves graves) {
         Source home = table.editStore().orElseThrow();
         FileStore store = stores.files(table, home);
         // An empty mount point would take the files, and every query would then fail.
         stores.requireMarker(table, home);
         store.requireSameStore(home.files());
         Edits edits = table.edits();
-        List<DeadFile> absorbed = absorbedBy(killed.size(), edits.dead());
+        List<DeadFile> absorbed = unscreenedAbsorbedBy(killed.size(), edits.ofOrigins());
         DeadFile dead = killed.isEmpty()
                 ? null
                 : store.deadFiles().write(token, killed.plus(stores.deadRows().of(table, absorbed)));
-        Optional<Manifest> manifest = added.isEmpty()
-                ? Optional.empty()
-                : store.write(token, Projection.all(table, home), numbered(added, edits.written()));
-        return new Edit(
+        Optional<Manifest> manifest =
+                added.flatMap(rows -> store.write(token, Projection.all(table, home), numbered(rows, edits.written())));
+        Edit edit = new Edit(
                 table.name(),
                 home.name(),
                 token,
@@ -57,25 +73,42 @@ public final class StagedEdit {
                 manifest.map(Manifest::rows).orElse(0L),
                 false,
                 null);
+        return graves.size() == 0 ? edit : withGraves(edit, store.deadFiles(), table, graves);
     }
 
-    private static List<DeadFile> absorbedBy(long origins, List<DeadFile> listed) {
+    static Optional<BatchReader> readerOf(List<Batch> batches) {
+        return batches.isEmpty() ? Optional.empty() : Optional.of(new ArrayDeque<>(batches)::poll);
+    }
+
+    /** A file that is full replaces all the others, which forgets the oldest graves. */
+    private static Edit withGraves(Edit edit, DeadFiles store, Table table, Graves graves) {
+        List<DeadFile> absorbed = absorbedBy(graves.size(), table.edits().ofGraves(), store::countGraves);
+        Graves all = new Graves(table.schema().orderColumns().size());
+        absorbed.forEach(file -> store.readGraves(file).forEach(all::add));
+        graves.forEach(all::add);
+        all.keepNewest(requireNonNull(table.schema().upsert()).rememberDeletes());
+        return edit.withGraves(store.writeGraves(edit.token(), all), absorbed);
+    }
+
+    private static List<DeadFile> unscreenedAbsorbedBy(long origins, List<DeadFile> listed) {
         return absorbedAmong(
                 origins, listed.stream().filter(file -> !file.wasScreened()).toList());
     }
 
-    /** Each file stays at least twice as large as the next, so there are few, and an origin is written again only a few times. */
     public static List<DeadFile> absorbedAmong(long origins, List<DeadFile> listed) {
+        return absorbedBy(origins, listed, DeadFile::origins);
+    }
+
+    /** Each file stays at least twice as large as the next, so there are few, and an origin is written again only a few times. */
+    private static List<DeadFile> absorbedBy(long origins, List<DeadFile> listed, ToLongFunction<DeadFile> sizeOf) {
         int kept = listed.size();
-        for (long size = origins; kept > 0 && listed.get(kept - 1).origins() < 2 * size; kept--) {
-            size += listed.get(kept - 1).origins();
+        for (long size = origins; kept > 0 && sizeOf.applyAsLong(listed.get(kept - 1)) < 2 * size; kept--) {
+            size += sizeOf.applyAsLong(listed.get(kept - 1));
         }
         return listed.subList(kept, listed.size());
     }
 
-    private static RowReader numbered(List<Batch> batches, long first) {
-        Iterator<Batch> waiting = batches.iterator();
-        BatchReader all = () -> waiting.hasNext() ? waiting.next() : null;
+    private static RowReader numbered(BatchReader all, long first) {
         RowReader rows = all.rows();
         AtomicLong next = new AtomicLong(first);
         return () -> {

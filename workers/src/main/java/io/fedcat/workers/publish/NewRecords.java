@@ -40,7 +40,7 @@ record NewRecords(
     static final int MOST_FETCHES = 4;
 
     /** Columns take more room than Avro does. */
-    private static final int MOST_GROWTH = 4;
+    static final int MOST_GROWTH = 4;
 
     static NewRecords of(
             LogStore store, Table table, Block block, int fetches, Executor threads, Decoding.@Nullable Screen screen) {

@@ -25,6 +25,7 @@ public final class Publisher extends Worker {
     private final Seats seats;
     private final Segments segments;
     private final Rehearsal rehearsal;
+    private final Resolver resolver;
     private @Nullable Publishing publishing;
     private long beganAtNanos;
 
@@ -37,6 +38,7 @@ public final class Publisher extends Worker {
         this.source = source;
         this.segments = new Segments(context);
         this.rehearsal = new Rehearsal(context, source);
+        this.resolver = new Resolver(context, segments);
         this.seats = new Seats(context, source);
     }
 
@@ -64,6 +66,11 @@ public final class Publisher extends Worker {
         }
         Duration left = super.pause().multipliedBy(5).dividedBy(2).minusNanos(System.nanoTime() - beganAtNanos);
         return publishing.isBehind() || left.isNegative() ? Duration.ZERO : left;
+    }
+
+    @Override
+    public Optional<String> obstacle() {
+        return resolver.obstacle();
     }
 
     /** Whether the log has lately grown so fast that other processes should help. Any thread may ask. */
@@ -124,7 +131,7 @@ public final class Publisher extends Worker {
                         source,
                         ClaimKind.WRITE,
                         share.orElse(LaneSet.NONE))
-                .map(turn -> new Publishing(context, source, turn, share, segments, seats::observe));
+                .map(turn -> new Publishing(context, source, turn, share, segments, resolver, seats::observe));
     }
 
     private void endTurn() {

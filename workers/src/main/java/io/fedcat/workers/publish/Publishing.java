@@ -70,10 +70,12 @@ final class Publishing implements AutoCloseable {
     private final Block block;
     private final Segments segments;
     private final Screening screening;
+    private final Resolver resolver;
     private boolean joined;
     private boolean unscreened;
     private boolean busy;
     private boolean behind;
+
     private int fetches = 1;
     private long largeAtNanos;
     private long checkedAtNanos;
@@ -88,6 +90,7 @@ final class Publishing implements AutoCloseable {
             Turn turn,
             Optional<LaneSet> share,
             Segments segments,
+            Resolver resolver,
             Consumer<Source> onBusyRound) {
         LaneSet.Run lanes = turn.lanes().runs().get(0);
         this.context = context;
@@ -98,6 +101,7 @@ final class Publishing implements AutoCloseable {
         this.block = new Block(source, lanes.first(), lanes.last());
         this.segments = segments;
         this.screening = new Screening(context, source, turn.token());
+        this.resolver = resolver;
     }
 
     long token() {
@@ -147,6 +151,9 @@ final class Publishing implements AutoCloseable {
             Joining.join(context, table, log);
             joined = true;
         }
+        if (!table.keyed()) {
+            resolver.forget();
+        }
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
         if (busy && now - checkedAtNanos < (behind ? CHECK_WHILE_BEHIND_EVERY : BUSY_FOR).toNanos()) {
@@ -157,13 +164,13 @@ final class Publishing implements AutoCloseable {
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
-        busy = (records <= MOST_DECODED || log.setsAside())
+        busy = (records <= MOST_DECODED || log.setsAside() || table.keyed())
                 && (busy
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
         fetches = records > POSITIONS_PER_FETCH * NewRecords.MOST_FETCHES ? NewRecords.MOST_FETCHES : fetches;
-        boolean saved = (busy || (log.setsAside() && records > 0))
+        boolean saved = (busy || (table.keyed() && !ranges.isEmpty()) || (log.setsAside() && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
         int added = ends.end().size() - lanes;
@@ -199,7 +206,21 @@ final class Publishing implements AutoCloseable {
                 && segments.areWorthTrying();
     }
 
+    /** One process resolves all lanes, so it asks for no help. */
+    private boolean resolve(Table table) {
+        Resolver.Round round = resolver.publish(turn, screening, table, block, busy);
+        unscreened = round.left() > 0 && resolver.obstacle().isEmpty();
+        behind = unscreened;
+        if (behind || context.segmenting().writes(round.positions())) {
+            largeAtNanos = System.nanoTime();
+        }
+        return isSaved(round.refusal());
+    }
+
     private boolean decodeAndPublish(Table table) {
+        if (table.keyed()) {
+            return resolve(table);
+        }
         Source log = table.source(source);
         if (busy) {
             onBusyRound.accept(log);

@@ -80,6 +80,10 @@ final class Leftovers {
                 .forEach(name -> unreachable.add(
                         "'%s' was detached, and is not searched. A log keeps the records that were discarded with it"
                                 .formatted(name)));
+        if (!table.edits().ofGraves().isEmpty()) {
+            unreachable.add(
+                    "the hashes of the latest deleted keys stay among the table's metadata, so that a replay cannot bring their rows back");
+        }
         if (retention.paused() && !waiting.isEmpty()) {
             stuck.add(Retention.PAUSE);
         }

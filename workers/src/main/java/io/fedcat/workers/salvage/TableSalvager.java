@@ -79,6 +79,15 @@ public final class TableSalvager {
                 }
             });
             if (!changes.isEmpty()) {
+                if (table.keyed()) {
+                    changes.add(
+                            0,
+                            KeyedSalvage.editFor(
+                                    context.stores(),
+                                    table,
+                                    turns.token(table.editStore().orElseThrow(), ClaimKind.EDIT),
+                                    changes));
+                }
                 changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));
                 turns.any().commit(changes, 0, "salvaged the table").ifPresent(refusal -> {
                     throw new CatalogException(refusal);
@@ -131,7 +140,7 @@ public final class TableSalvager {
                     table.schema().id(),
                     ranges,
                     now.identity()));
-            if (log.setsAside()) {
+            if (log.setsAside() && !table.keyed()) {
                 LaneVector first = losses.firstOf(log.name());
                 List<LaneRange> left = ranges.stream()
                         .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))

@@ -29,7 +29,7 @@ final class Turns implements AutoCloseable {
                     all.seize(context, source, ClaimKind.MOVE);
                 }
             }
-            if (table.edits().any()) {
+            if (table.edits().any() || table.keyed()) {
                 all.seize(context, table.editStore().orElseThrow(), ClaimKind.EDIT);
             }
             ConfirmedRows.ownFileStores(table).forEach(source -> all.seize(context, source, ClaimKind.WRITE));

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** The signs that one thread gets on with its work. They count for every turn that it holds. */
-final class Activity {
+public final class Activity {
     /** A thread that only wakes to try again computes for far less than this part of the time. */
     private static final double BUSY_ABOVE = 0.02;
 
@@ -28,7 +28,7 @@ final class Activity {
 
     private Activity() {}
 
-    static Activity ofThisThread() {
+    public static Activity ofThisThread() {
         return OF_THREAD.get();
     }
 
@@ -44,7 +44,7 @@ final class Activity {
         }
     }
 
-    void step() {
+    public void step() {
         steps.incrementAndGet();
     }
 

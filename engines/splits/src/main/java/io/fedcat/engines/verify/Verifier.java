@@ -79,7 +79,11 @@ public final class Verifier {
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.ROWS)
                 .forEach(verifier::checkEmptyLanes);
-        verifier.list().parallelStream().forEach(verifier::read);
+        List<Split> splits = verifier.list();
+        splits.parallelStream().forEach(verifier::read);
+        if (table.keyed()) {
+            verifier.checkKeys(splits);
+        }
         verifier.overlaps
                 .findings()
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
@@ -110,6 +114,17 @@ public final class Verifier {
     /** For a table whose lanes began at 0, as they do unless told otherwise. */
     public static Verification verify(Stores stores, Table table) {
         return verify(stores, table, LanesBegin.AT_ZERO);
+    }
+
+    private void checkKeys(List<Split> splits) {
+        try {
+            long repeated = RepeatedKeys.count(stores, scan.table(), splits);
+            if (repeated > 0) {
+                census.report(Kind.DUPLICATE, repeated, "%s rows have the key of another".formatted(repeated));
+            }
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, 0, "the keys cannot be compared: " + e.getMessage());
+        }
     }
 
     private void checkLocation(Source source) {

@@ -37,8 +37,9 @@ public final class History implements BiFunction<Long, Path, List<Object>> {
 
     private static void play(World world) {
         Dice dice = world.dice();
-        List<Step> steps = new ArrayList<>(Step.always());
-        Step.sometimes().stream().filter(step -> !dice.oneIn(3)).forEach(steps::add);
+        List<Step> steps = new ArrayList<>(world.isKeyed() ? Step.alwaysIfKeyed(world) : Step.always());
+        (world.isKeyed() ? Step.sometimesIfKeyed() : Step.sometimes())
+                .stream().filter(step -> !dice.oneIn(3)).forEach(steps::add);
         // Each history has a few favourites, which come three or more times as often.
         for (Step favourite : dice.some(steps, 3)) {
             steps.addAll(Collections.nCopies(dice.between(2, 4), favourite));

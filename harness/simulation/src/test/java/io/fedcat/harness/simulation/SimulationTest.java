@@ -14,6 +14,7 @@ class SimulationTest {
     /** They take about a minute. */
     private static final int SEEDS = 30;
 
+    private static final int KEYED_SEEDS = 12;
     private static final long REPLAYED = 6;
 
     @Test
@@ -39,6 +40,16 @@ class SimulationTest {
                         "snapshots of a busy front",
                         "later rows sought",
                         "discards");
+    }
+
+    @Test
+    void keyedTablesStayEqualToADictionary() {
+        for (long seed = -1; seed >= -KEYED_SEEDS; seed--) {
+            Result result = Simulator.play(seed);
+            assertThat(result.failure())
+                    .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
+                    .isEmpty();
+        }
     }
 
     /** There each seed comes after others than here, and the JDK orders its sets in another way. */

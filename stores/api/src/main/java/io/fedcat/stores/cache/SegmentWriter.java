@@ -1,8 +1,6 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -83,7 +81,7 @@ public final class SegmentWriter {
         // It comes last, since a reader that has found it takes its segments for durable.
         Head.write(
                 directory,
-                block.headOf(after(log.lanes(), grown)),
+                block.headOf(LaneRange.appended(log.lanes(), grown)),
                 listed.stream().map(Recent::segment).toList());
         return new Written(directory, listed);
     }
@@ -108,15 +106,5 @@ public final class SegmentWriter {
     /** Of about one size, and each a good row group. */
     private static List<List<DecodedRange>> inSegments(List<DecodedRange> decoded) {
         return Slices.of(decoded, each -> each.range().length(), MOST_POSITIONS);
-    }
-
-    private static LaneBounds after(LaneBounds bounds, List<LaneRange> grown) {
-        LaneVector.Editor end = bounds.end().edit(bounds.count());
-        LaneVector.Editor revision = bounds.revision().edit(bounds.count());
-        for (LaneRange range : grown) {
-            end.set(range.lane(), range.to());
-            revision.set(range.lane(), range.revision());
-        }
-        return new LaneBounds(bounds.start(), end.build(), revision.build(), bounds.identity());
     }
 }

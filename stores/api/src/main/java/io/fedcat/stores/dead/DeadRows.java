@@ -63,7 +63,9 @@ public final class DeadRows {
     }
 
     /** The origins in some of the table's dead files. */
-    public DeadSet of(Table table, List<DeadFile> files) {
+    public DeadSet of(Table table, List<DeadFile> listed) {
+        List<DeadFile> files =
+                listed.stream().filter(file -> !file.holdsGraves()).toList();
         if (files.isEmpty()) {
             return DeadSet.NONE;
         }
@@ -90,7 +92,7 @@ public final class DeadRows {
         if (source.showsAttachedTable()) {
             return mask;
         }
-        for (DeadFile each : table.edits().dead()) {
+        for (DeadFile each : table.edits().ofOrigins()) {
             List<DeadFile> one = List.of(each);
             mask.or(remembered(
                     new Key(Tenancy.of(table, source), file.path(), one),

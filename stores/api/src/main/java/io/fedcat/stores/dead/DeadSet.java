@@ -264,6 +264,15 @@ public final class DeadSet {
                     .checkedAdd((int) origin.position());
         }
 
+        public void add(String source, LaneRange range) {
+            for (long from = range.from(); from < range.to(); ) {
+                Block block = Block.of(source, range.lane(), from);
+                long end = Math.min(range.to() - block.first(), BLOCK_POSITIONS);
+                blocks.computeIfAbsent(block, none -> new RoaringBitmap()).add(from - block.first(), end);
+                from = block.first() + end;
+            }
+        }
+
         public DeadSet build() {
             blocks.values().forEach(RoaringBitmap::runOptimize);
             return new DeadSet(new TreeMap<>(blocks));

@@ -47,6 +47,9 @@ final class JsonPath {
                 }
             }
         }
+        if (columns.looksIntoPayload()) {
+            root.all.computeIfAbsent("payload", unmapped -> new JsonPath("", root.all)).isParent = true;
+        }
         return root;
     }
 

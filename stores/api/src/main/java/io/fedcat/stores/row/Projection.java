@@ -2,6 +2,7 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MarkChain;
@@ -45,12 +46,38 @@ public final class Projection {
     private final FirstPositions firstPositions;
     private final List<ColumnType> types;
 
+    /** Whose records it reads, with more columns than the table has. */
+    private final @Nullable ChangeRecords changes;
+
+    /** Through which a log of Debezium's envelopes gives these columns. */
+    private final @Nullable ChangeRecords through;
+
+    private final boolean looksIntoPayload;
+
     /** Threads may race to set it, since any of their immutable values will do. */
     private @Nullable JsonRecords json;
 
     private final Undecodable undecodable;
 
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
+        this(table, source, columns, fields, null, false);
+    }
+
+    Projection(
+            Table table,
+            Source source,
+            List<Column> columns,
+            List<Field> fields,
+            @Nullable ChangeRecords changes,
+            boolean looksIntoPayload) {
+        this.changes = changes;
+        this.looksIntoPayload = looksIntoPayload;
+        this.through = changes == null
+                        && source.kind() == SourceKind.LOG
+                        && table.schema().recordFormat() == Upsert.Format.DEBEZIUM
+                        && columns.stream().allMatch(column -> column.id() != 0)
+                ? new ChangeRecords(table, source, columns, fields, false)
+                : null;
         this.stampPrefix = Stamp.prefix(table.catalogId(), table.id());
         this.table = table.name();
         this.schemaId = table.schema().id();
@@ -72,6 +99,9 @@ public final class Projection {
 
     /** For {@link #inKey}. */
     private Projection(Projection whole, List<Integer> some) {
+        this.changes = null;
+        this.through = null;
+        this.looksIntoPayload = whole.looksIntoPayload;
         this.stampPrefix = whole.stampPrefix;
         this.table = whole.table;
         this.schemaId = whole.schemaId;
@@ -108,6 +138,9 @@ public final class Projection {
         this.types = same.types;
         this.json = same.json();
         this.undecodable = undecodable;
+        this.changes = same.changes;
+        this.through = same.through;
+        this.looksIntoPayload = same.looksIntoPayload;
     }
 
     /** Every column, in the schema's order. */
@@ -195,6 +228,24 @@ public final class Projection {
         return known;
     }
 
+    /** What a log decodes its records with. It passes the result through {@link #rowsOf}. */
+    public Projection decoded() {
+        return through == null ? this : through.decoded().asking(undecodable);
+    }
+
+    public BatchReader rowsOf(BatchReader decoded) {
+        return through == null ? decoded : decoded.map(through::rowsOf);
+    }
+
+    public @Nullable ChangeRecords changes() {
+        return changes;
+    }
+
+    /** Whether paths also begin inside {@code payload}, where Kafka Connect puts JSON that it sends with a schema. */
+    boolean looksIntoPayload() {
+        return looksIntoPayload;
+    }
+
     /** One for each column. */
     public List<Field> fields() {
         return fields;
@@ -227,6 +278,9 @@ public final class Projection {
             if (values[i] != IN_BATCH) {
                 batch.column(i).set(batch.row(), values[i]);
             }
+        }
+        if (changes != null) {
+            changes.require(lane, position, batch);
         }
         batch.endRow(source, lane, position, position);
     }

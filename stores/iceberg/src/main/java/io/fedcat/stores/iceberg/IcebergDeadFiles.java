@@ -9,6 +9,7 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.bounded.TooLargeException;
+import io.fedcat.stores.key.Graves;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,12 +17,20 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. The catalog holds only their names. */
+/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .COUNT.crc32c-SUM.graves}. The catalog holds only their names. */
 record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit, LongSupplier keptBelow)
         implements DeadFiles {
     private static final String ENDING = ".dead";
+    private static final String GRAVES = ".graves";
+    private static final Pattern COUNT_OF_GRAVES = Pattern.compile("\\.(\\d{1,9})\\.crc32c-");
+
+    private interface Decoder<T> {
+        T decode(byte[] bytes) throws IOException;
+    }
 
     @Override
     public DeadFile write(long token, DeadSet origins) {
@@ -34,21 +43,46 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     private DeadFile write(long token, DeadSet origins, String kind) {
-        admit.accept(token);
-        byte[] bytes = origins.encode();
-        String path = layout.newMetadataFile(token, kind + suffixOf(bytes));
-        try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
-            out.write(bytes);
-        } catch (IOException | RuntimeException e) {
-            throw new StoreException("could not write " + path, e);
-        }
-        DeadFile file = new DeadFile(Layout.nameOf(path), origins.size());
+        DeadFile file = new DeadFile(write(token, kind, origins.encode(), ENDING), origins.size());
         read(file);
         return file;
     }
 
     @Override
+    public String writeGraves(long token, Graves graves) {
+        String name = write(token, "." + graves.size(), graves.encode(), GRAVES);
+        readGraves(new DeadFile(name, 0));
+        return name;
+    }
+
+    @Override
+    public Graves readGraves(DeadFile file) {
+        return read(pathOf(file), GRAVES, Graves::decode);
+    }
+
+    @Override
+    public long countGraves(DeadFile file) {
+        Matcher count = COUNT_OF_GRAVES.matcher(file.path());
+        return count.find() ? Long.parseLong(count.group(1)) : 0;
+    }
+
+    private String write(long token, String infix, byte[] bytes, String ending) {
+        admit.accept(token);
+        String path = layout.newMetadataFile(token, infix + suffixOf(MetadataChecksum.of(bytes), ending));
+        try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+            out.write(bytes);
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not write " + path, e);
+        }
+        return Layout.nameOf(path);
+    }
+
+    @Override
     public DeadSet read(DeadFile file) {
+        if (file.holdsGraves()) {
+            readGraves(file);
+            return DeadSet.NONE;
+        }
         DeadSet origins = read(pathOf(file));
         if (origins.size() != file.origins()) {
             throw new MissingDataException(
@@ -58,12 +92,16 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     private DeadSet read(String path) {
+        return read(path, ENDING, DeadSet::decode);
+    }
+
+    private <T> T read(String path, String ending, Decoder<T> decoder) {
         try (InputStream in = io.newInputFile(path).newStream()) {
             byte[] bytes = new HeapBudget(path).readAll(in);
-            if (!path.endsWith(suffixOf(bytes))) {
+            if (!path.endsWith(suffixOf(MetadataChecksum.of(bytes), ending))) {
                 throw new IOException("it does not match its checksum");
             }
-            return DeadSet.decode(bytes);
+            return decoder.decode(bytes);
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -99,18 +137,14 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     /** A writer that was killed may have left a part of a file. No commit can have named that. */
     private DeadSet readIfWhole(String path) {
-        return path.endsWith(suffixOf(MetadataChecksum.ofFile(io, path))) ? read(path) : DeadSet.NONE;
+        return path.endsWith(suffixOf(MetadataChecksum.ofFile(io, path), ENDING)) ? read(path) : DeadSet.NONE;
     }
 
     String pathOf(DeadFile file) {
         return layout.metadataDirectory() + Layout.nameOf(file.path());
     }
 
-    private static String suffixOf(byte[] bytes) {
-        return suffixOf(MetadataChecksum.of(bytes));
-    }
-
-    private static String suffixOf(int checksum) {
-        return ".crc32c-" + HexFormat.of().toHexDigits(checksum) + ENDING;
+    private static String suffixOf(int checksum, String ending) {
+        return ".crc32c-" + HexFormat.of().toHexDigits(checksum) + ending;
     }
 }

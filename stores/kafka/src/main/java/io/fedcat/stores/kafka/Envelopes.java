@@ -75,6 +75,14 @@ final class Envelopes {
         return values;
     }
 
+    /** It is false, too, if no column lies in a field of the key. */
+    boolean keyHasFields(KafkaRecord record) {
+        byte[] key = record.key();
+        return key != null
+                && !ofPlainKey.places().isEmpty()
+                && ofPlainKey.decoder().hasFields(record, key);
+    }
+
     private static void decode(KafkaRecord record, byte[] key, InKey wanted, @Nullable Object[] values) {
         if (!wanted.places().isEmpty()) {
             Batch.Builder one = Batch.Builder.of(wanted.columns().types(), 1, 0);

@@ -236,10 +236,11 @@ final class KafkaLog implements LogStore {
     public BatchReader batches(LaneRange range, Projection columns) {
         RangeRecords records = new RangeRecords(
                 range, rangeFetch, rest -> new CheckedCursor(topic, checks, rest, options.ignoresGaps()));
-        return BatchReader.of(
-                columns.types(),
+        return columns.rowsOf(BatchReader.of(
+                columns.decoded().types(),
                 range.length(),
-                new RecordReader(records::next, new RecordDecoder(columns, schemas), done -> records.close()));
+                new RecordReader(
+                        records::next, new RecordDecoder(columns.decoded(), schemas), done -> records.close())));
     }
 
     @Override
@@ -279,9 +280,11 @@ final class KafkaLog implements LogStore {
                 return otherwise.apply(range);
             }
             RecordDecoder decoder =
-                    Objects.requireNonNullElseGet(idle.poll(), () -> new RecordDecoder(columns, schemas));
-            return BatchReader.of(
-                    columns.types(), range.length(), new RecordReader(lane.records(range)::next, decoder, idle::add));
+                    Objects.requireNonNullElseGet(idle.poll(), () -> new RecordDecoder(columns.decoded(), schemas));
+            return columns.rowsOf(BatchReader.of(
+                    columns.decoded().types(),
+                    range.length(),
+                    new RecordReader(lane.records(range)::next, decoder, idle::add)));
         };
     }
 

@@ -38,6 +38,7 @@ final class RecordDecoder {
     private final JsonRecords json;
     private final AvroRecords avro;
     private final @Nullable Envelopes envelopes;
+    private final @Nullable Tombstones tombstones;
     private final String part;
     private final String schemaHeader;
 
@@ -57,15 +58,18 @@ final class RecordDecoder {
         this.json = columns.json();
         this.avro = new AvroRecords(columns);
         this.envelopes = Envelopes.of(columns, schemas);
+        this.tombstones = Tombstones.of(columns, schemas);
         this.part = part;
         this.schemaHeader = SCHEMA_HEADER.replace("value", part);
     }
 
-    /** A tombstone adds no row. */
+    /** A tombstone adds no row, but for a resolver. */
     void decode(KafkaRecord record, Batch.Builder batch) {
         byte[] value = record.valueArray();
         if (value != null) {
             decode(record, value, record.valueStart(), record.valueLength(), batch);
+        } else if (tombstones != null) {
+            tombstones.decode(record, batch);
         }
     }
 
@@ -106,6 +110,17 @@ final class RecordDecoder {
     boolean namesASchema(KafkaRecord record, byte[] bytes) {
         return (record.hasHeaders() && nameInHeader(record) != null)
                 || SchemaName.atStartOf(bytes, 0, bytes.length) != null;
+    }
+
+    /** Whether these bytes are an object, a record or a message, and not a single value. */
+    boolean hasFields(KafkaRecord record, byte[] bytes) {
+        SchemaName inHeader = record.hasHeaders() ? nameInHeader(record) : null;
+        SchemaName name = inHeader == null ? SchemaName.atStartOf(bytes, 0, bytes.length) : inHeader;
+        if (name == null) {
+            return bytes.length > 0 && bytes[0] == '{';
+        }
+        return !(schemaOf(name, record.lane(), record.offset()) instanceof WriterSchema.Avro written)
+                || written.schema().getType() == Schema.Type.RECORD;
     }
 
     private WriterSchema schemaOf(SchemaName name, int lane, long position) {

@@ -261,11 +261,11 @@ final class LocalLog implements LogStore {
         if (range.length() > 0) {
             requireSameLog();
         }
-        RangeReader records = new RangeReader(lane(range.lane()), range, columns, () -> {
+        RangeReader records = new RangeReader(lane(range.lane()), range, columns.decoded(), () -> {
             requireSameLog();
             requireMark(range.lane(), range.revision());
         });
-        return BatchReader.of(columns.types(), range.length(), records);
+        return columns.rowsOf(BatchReader.of(columns.decoded().types(), range.length(), records));
     }
 
     @Override

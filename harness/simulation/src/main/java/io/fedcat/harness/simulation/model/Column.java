@@ -15,6 +15,9 @@ public record Column(int serial, String name, String firstName) {
     /** The model keeps its values as JSON text, which every writer takes. Fields that are added later stay null. */
     public static final String NESTED = "list<struct<a:long,m:map<string,int>>>";
 
+    /** By which a keyed table orders its records. */
+    public static final String ORDER = "iorder";
+
     /** As it is added. */
     public static String typeOf(String name) {
         return switch (name.charAt(0)) {

@@ -41,6 +41,7 @@ public final class Corrections implements Write {
             if (found == null && !seen.isWhole()) {
                 next.doubtful().add(edit.id());
             } else if (found == null && edit.values().isEmpty()) {
+                next.bury(edit.id(), next.orderOf(edit.id()));
                 if (next.rows().remove(edit.id()) != null) {
                     applied.add(edit.id());
                 }

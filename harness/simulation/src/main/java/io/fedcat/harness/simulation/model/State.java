@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the table is at one version. It is changed only until the {@link Model} has filed it under that version.
@@ -16,16 +17,19 @@ import java.util.TreeSet;
  * @param shown the ids that this or an earlier version has had
  * @param statuses likewise the statuses, each of which stands for one write of one row
  * @param doubtful the ids of which the model has lost track, since a damaged store hid them
+ * @param graves by the id of a row that was deleted from a keyed table, the order up to which no record brings it back
  */
 public record State(
         List<Column> columns,
         SortedMap<Long, Map<Integer, Object>> rows,
         NavigableSet<Long> shown,
         NavigableSet<String> statuses,
-        NavigableSet<Long> doubtful) {
+        NavigableSet<Long> doubtful,
+        SortedMap<Long, Long> graves) {
 
     static State empty() {
-        return new State(new ArrayList<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        return new State(
+                new ArrayList<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), new TreeMap<>());
     }
 
     State copy() {
@@ -34,12 +38,28 @@ public record State(
                 new TreeMap<>(rows),
                 new TreeSet<>(shown),
                 new TreeSet<>(statuses),
-                new TreeSet<>(doubtful));
+                new TreeSet<>(doubtful),
+                new TreeMap<>(graves));
     }
 
     /** Those that a schema change may touch. */
     public List<Column> editableColumns() {
-        return columns.stream().filter(column -> !column.equals(Column.STATUS)).toList();
+        return columns.stream()
+                .filter(column ->
+                        !column.equals(Column.STATUS) && !column.name().equals(Column.ORDER))
+                .toList();
+    }
+
+    /** That of a row, if it is there and has one. */
+    @Nullable
+    Long orderOf(long id) {
+        return (Long) byName(rows.getOrDefault(id, Map.of())).get(Column.ORDER);
+    }
+
+    void bury(long id, @Nullable Long order) {
+        if (order != null) {
+            graves.merge(id, order, Math::max);
+        }
     }
 
     void write(Cells cells, Map<String, Object> seen) {

@@ -43,7 +43,7 @@ final class EditRows implements Step {
         if (lastIds.isEmpty() || world.dice().oneIn(2)) {
             lastIds = world.dice().some(world.model().now().rows().keySet(), 3);
         }
-        change(world, lastIds, world.dice().oneIn(3) ? world.source(SourceKind.ROWS) : null);
+        change(world, lastIds, world.dice().oneIn(3) && !world.isKeyed() ? world.source(SourceKind.ROWS) : null);
     }
 
     private static void change(World world, List<Long> ids, @Nullable String rowStore) {

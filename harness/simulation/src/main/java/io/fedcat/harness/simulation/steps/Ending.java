@@ -29,7 +29,7 @@ public final class Ending {
         for (String line : List.of(
                 "publisher @ --once",
                 mover + world.source(SourceKind.LOG),
-                mover + world.source(SourceKind.ROWS),
+                mover + world.source(world.isKeyed() ? SourceKind.LOG : SourceKind.ROWS),
                 "folder @ --once")) {
             world.operate(line).require(line);
         }

@@ -70,7 +70,7 @@ final class LaterRows {
         missing.stream().filter(row -> !ids.add(idOf(row))).findFirst().ifPresent(row -> {
             throw new Violation("ingesting the missing rows would double " + row);
         });
-        if (world.dice().oneIn(2)) {
+        if (world.dice().oneIn(2) && !world.isKeyed()) {
             ingest(world, dir.resolve("missing"), missing);
         }
         if (world.dice().oneIn(2)) {

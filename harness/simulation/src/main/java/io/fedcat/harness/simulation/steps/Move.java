@@ -19,10 +19,12 @@ final class Move implements Step {
     public void take(World world) {
 
         String log = world.source(SourceKind.LOG);
-        String rows = world.source(SourceKind.ROWS);
+
         String files = world.source(SourceKind.FILES);
-        Route route = world.dice()
-                .oneOf(Route.of(log, rows), Route.of(log, files), Route.of(rows, files))
+        String rows = world.isKeyed() ? null : world.source(SourceKind.ROWS);
+        Route route = (rows == null
+                        ? Route.of(log, files)
+                        : world.dice().oneOf(Route.of(log, rows), Route.of(log, files), Route.of(rows, files)))
                 .every(Duration.ZERO)
                 .lanesPerHandOff(world.dice().oneOf(1, 4, 4));
         Segmenting segmenting = world.dice().oneOf(Segmenting.NEVER, Segmenting.ALWAYS);

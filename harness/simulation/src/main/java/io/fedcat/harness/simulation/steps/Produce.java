@@ -45,18 +45,19 @@ final class Produce implements Step {
     static Consumer<Job> append(World world, Source log) {
         Table table = world.observer().table();
         NewRows rows = Ingest.expect(world, SourceKind.LOG);
-        List<byte[]> records =
-                rows.values().stream().map(row -> recordOf(row, table, log)).toList();
+        List<byte[]> records = rows.values().stream()
+                .map(row -> Json.write(fieldsOf(row, table, log)))
+                .toList();
         int lane = world.dice().between(0, log.lanes().count() - 1);
         return job -> job.stores().log(table, log).append(lane, records);
     }
 
-    private static byte[] recordOf(Map<String, @Nullable Object> row, Table table, Source log) {
+    static Map<String, @Nullable Object> fieldsOf(Map<String, @Nullable Object> row, Table table, Source log) {
         Map<String, @Nullable Object> byKey = new LinkedHashMap<>();
         List<Column> columns = table.schema().columns();
         for (int i = 0; i < columns.size(); i++) {
             byKey.put(log.mapping().get(i).name(), row.get(columns.get(i).name()));
         }
-        return Json.write(byKey);
+        return byKey;
     }
 }

@@ -19,6 +19,14 @@ public interface Step {
         return List.of(new Ingest(), new Move(), new Collect(), new Wait(), new Query());
     }
 
+    static List<Step> alwaysIfKeyed(World world) {
+        return List.of(new Upsert(world), new Move(), new Collect(), new Wait(), new Wait(), new Query());
+    }
+
+    static List<Step> sometimesIfKeyed() {
+        return List.of(new EditRows(), new Fold(), new Render(), new ChangeSchema(), new BackUpAndRestore());
+    }
+
     /** Each history leaves some of these out, so that the others meet more often. */
     static List<Step> sometimes() {
         return List.of(

@@ -48,12 +48,16 @@ public final class World implements AutoCloseable {
     private final Machine machine;
     private final Duration retention;
     private final List<Fault> faults;
-    private final Model model = new Model(FIRST_COLUMNS);
+    private final boolean keyed;
+    private final Model model;
     private final Damage damage = new Damage();
     private @Nullable Cluster cluster;
 
     public World(long seed, Path dir, Trace trace) {
         this.dir = dir;
+        this.keyed = seed < 0;
+        this.model = new Model(Stream.concat(FIRST_COLUMNS.stream(), keyed ? Stream.of(Column.ORDER) : Stream.empty())
+                .toList());
         this.dice = new Dice(seed);
         this.trace = trace;
         this.machine = new Machine(seed, dice, trace);
@@ -66,10 +70,11 @@ public final class World implements AutoCloseable {
     public void found() {
         serve(MemoryCatalog.empty(retention));
         log("a retention of %s s, and the faults %s".formatted(retention.toSeconds(), faults));
-        List<String> columns = Stream.concat(Stream.of(Column.STATUS.name()), FIRST_COLUMNS.stream())
+        List<String> columns = model.now().columns().stream()
+                .map(Column::name)
                 .map(name -> "{name: %s, type: '%s'}".formatted(name, Column.typeOf(name)))
                 .toList();
-        Path definition = write("table.yaml", """
+        String plain = """
                 table: %1$s
                 columns: [{name: %2$s, type: long, key: true}, %3$s]
                 sources:
@@ -83,8 +88,19 @@ public final class World implements AutoCloseable {
                         dir,
                         dice.between(1, 3),
                         dice.between(1, 2),
-                        dice.oneIn(3) ? ", bad_records: set_aside" : ""));
+                        dice.oneIn(3) ? ", bad_records: set_aside" : "");
+        Path definition = write(
+                "table.yaml",
+                keyed
+                        ? plain.replaceFirst(".*kind: rows.*\n", "")
+                                + "upsert: {order_by: [%s]}".formatted(Column.ORDER)
+                        : plain);
         operate("table create -f " + definition).require("creating the table");
+    }
+
+    /** Negative seeds play a keyed table, which has no row store. */
+    public boolean isKeyed() {
+        return keyed;
     }
 
     /** Ends every process and the catalog, and founds another from a backup. */

@@ -1,0 +1,69 @@
+package io.fedcat.cli.table;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.Text;
+import io.fedcat.model.change.SetUpsert;
+import io.fedcat.model.change.UpsertSpec;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.TableName;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.turn.TableClient;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of {@code table upsert}. */
+final class UpsertOptions {
+    /** @param dropped how many rows were not their key's latest */
+    record Result(TableName table, boolean keyed, long dropped) {
+        String text() {
+            return keyed
+                    ? "%s is keyed. Dropped %s.".formatted(table, Text.count(dropped, "duplicate"))
+                    : table + " is not keyed.";
+        }
+    }
+
+    @Option(
+            names = "--order-by",
+            paramLabel = "COLUMN",
+            split = ",",
+            description = "A record with lower values in these than its key's row is ignored.")
+    List<String> orderBy = new ArrayList<>();
+
+    @Option(names = "--debezium", description = "The records are Debezium's envelopes.")
+    boolean debezium;
+
+    @Option(
+            names = "--remember-deletes",
+            paramLabel = "COUNT",
+            description = "How many of the latest deletes a replay cannot undo. Default: a million.")
+    int rememberDeletes;
+
+    @Option(names = "--drop-duplicates", description = "Delete the rows that are not their key's latest.")
+    boolean dropsDuplicates;
+
+    @Option(names = "--off", description = "Let each later record add a row again.")
+    boolean off;
+
+    Result apply(WorkerContext context) {
+        TableName name = context.table();
+        if (off) {
+            if (debezium || dropsDuplicates || rememberDeletes != 0 || !orderBy.isEmpty()) {
+                throw ExitCode.USAGE.failure("expected --off alone; found other options too");
+            }
+            TableClient catalog = new TableClient(context);
+            catalog.save(List.of(new SetUpsert(name, catalog.table().schema().id(), null, LaneVector.EMPTY)));
+            return new Result(name, false, 0);
+        }
+        UpsertSpec upsert = new UpsertSpec(orderBy, debezium ? Upsert.Format.DEBEZIUM : null, rememberDeletes);
+        long duplicates = Rekeying.apply(context, upsert, dropsDuplicates);
+        if (duplicates > 0 && !dropsDuplicates) {
+            throw ExitCode.REFUSED.failure(
+                    "expected one row for each key; found %s more. Nothing was changed. To keep only each key's latest, add --drop-duplicates"
+                            .formatted(duplicates));
+        }
+        return new Result(name, true, duplicates);
+    }
+}

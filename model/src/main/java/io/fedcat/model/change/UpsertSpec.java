@@ -1,0 +1,38 @@
+package io.fedcat.model.change;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.schema.Upsert.Format;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Upsert} as a definition has it.
+ *
+ * @param orderBy the names of columns
+ * @param format absent for plain
+ * @param rememberDeletes 0 for a million
+ */
+public record UpsertSpec(
+        @Omittable List<String> orderBy,
+        @Omittable @Nullable Format format,
+        @Omittable int rememberDeletes) {
+    private static final int USUALLY_REMEMBERED = 1_000_000;
+
+    public UpsertSpec {
+        Limits.atMost("columns in order_by", orderBy.size(), Upsert.MOST_ORDER_COLUMNS);
+        orderBy = List.copyOf(orderBy);
+        orderBy.forEach(column -> Limits.identifier("a column name", column));
+        Limits.between("remember_deletes", rememberDeletes, 0, Upsert.MOST_REMEMBERED_DELETES);
+    }
+
+    /** @throws io.fedcat.model.error.CatalogException if it names a column that the schema lacks */
+    public Upsert in(Schema schema) {
+        return new Upsert(
+                orderBy.stream().map(name -> schema.column(name).id()).toList(),
+                format == null ? Format.PLAIN : format,
+                rememberDeletes == 0 ? USUALLY_REMEMBERED : rememberDeletes);
+    }
+}

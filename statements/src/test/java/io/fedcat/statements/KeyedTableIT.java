@@ -1,0 +1,433 @@
+package io.fedcat.statements;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.client.PinnedCut;
+import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.verify.Verifier;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.Patience;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SetBadRecords;
+import io.fedcat.model.change.SetUpsert;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.UpsertSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.BadRecords;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.workers.Segmenting;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.purge.Purge;
+import io.fedcat.workers.salvage.TableSalvager;
+import io.fedcat.workers.turn.Turn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A keyed table on a local log, under its publisher, statements and the other workers. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class KeyedTableIT {
+    private static final TableName TABLE = TableName.parse("port.loads");
+    private static final UpsertSpec ORDERED = new UpsertSpec(List.of("seq"), null, 0);
+    private static final UpsertSpec DEBEZIUM = new UpsertSpec(List.of("seq"), Upsert.Format.DEBEZIUM, 0);
+
+    @TempDir
+    private Path dir;
+
+    private LocalCluster cluster;
+    private FedcatClient client;
+    private final Stores stores = new Stores();
+    private final SqlEngine engine = new SqlEngine(stores);
+    private Statements statements;
+
+    /** It keeps its index from one round to the next. */
+    private Publisher publisher;
+
+    @BeforeEach
+    void start() {
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .retention(Duration.ofSeconds(1))
+                .inMemory()
+                .start();
+        client = FedcatClient.connect(cluster.clientOptions());
+        statements = new Statements(client, stores, "ana");
+        publisher = new Publisher(context().withSegmenting(Segmenting.ALWAYS), "log", Duration.ZERO);
+    }
+
+    @AfterEach
+    void stop() {
+        try (LocalCluster nodes = cluster;
+                FedcatClient open = client;
+                Stores own = stores) {
+            publisher.close();
+        }
+    }
+
+    @Test
+    void aReplayChangesNothingWhicheverPublisherMeetsItAndWhereverTheRowsAre() {
+        create(ORDERED);
+        Random random = new Random(1);
+        Map<Integer, String> expected = new TreeMap<>();
+        List<String> sent = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            for (int i = 0; i < 300; i++) {
+                int id = random.nextInt(200);
+                boolean deletes = random.nextInt(4) == 0;
+                expected.compute(id, (key, old) -> deletes ? null : id + ":v" + sent.size());
+                sent.add(deletes ? delete(id, sent.size()) : put(id, sent.size(), "v" + sent.size()));
+            }
+            append(0, sent.subList(sent.size() - 300, sent.size()));
+            append(1, sent.subList(0, random.nextInt(sent.size())));
+            publish(round % 3 == 0 ? new Publisher(context(), "log", Duration.ZERO) : publisher);
+            if (round % 4 == 1) {
+                moveAndFold();
+            }
+            assertThat(rows()).containsExactlyElementsOf(expected.values());
+        }
+        assertVerified();
+    }
+
+    @Test
+    void aReplayEndsAsTheStreamDidThoughSomeRecordsHaveNoOrder() {
+        create(ORDERED);
+        for (int replay = 0; replay < 2; replay++) {
+            send(put(1, 1, "a"), "{\"id\":1,\"fedcat:op\":\"d\"}", put(1, 5, "b"));
+            send("{\"id\":2,\"status\":\"c\"}", delete(2, 9));
+            assertThat(rows()).containsExactly("1:b");
+        }
+    }
+
+    @Test
+    void statementsKeepKeysApartAndOutlastAReplay() {
+        create(ORDERED);
+        String[] stream = {put(1, 1, "a"), put(2, 2, "b"), put(3, 3, "c"), put(4, 4, "d")};
+        send(stream);
+        statements.execute("UPDATE port.loads SET status = 'mended' WHERE id = 1");
+        statements.execute("DELETE FROM port.loads WHERE id = 2");
+        statements.execute("UPDATE port.loads SET id = 5 WHERE id = 3");
+        statements.execute("INSERT INTO port.loads VALUES (6, 1, 'new')");
+        for (String doubling : List.of(
+                "INSERT INTO port.loads VALUES (4, 9, 'again')",
+                "INSERT INTO port.loads VALUES (7, 9, 'once'), (7, 9, 'twice')",
+                "UPDATE port.loads SET id = 4 WHERE id = 1")) {
+            assertThatThrownBy(() -> statements.execute(doubling)).hasMessageContaining("would have two");
+        }
+
+        send(stream);
+        assertThat(rows()).containsExactly("1:mended", "4:d", "5:c", "6:new");
+        send(put(1, 5, "e"), put(2, 6, "f"), put(6, 7, "g"), delete(5, 8));
+        assertThat(rows()).containsExactly("1:e", "2:f", "4:d", "6:g");
+        assertVerified();
+    }
+
+    @Test
+    void anInsertIsRefusedIfItsKeyArrivesBeforeItsCommit() {
+        create(ORDERED);
+        send(put(1, 1, "a"));
+        assertThatThrownBy(() -> new Editor(context()).apply(() -> {
+                    PinnedCut cut = client.cut(TABLE).join();
+                    RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
+                    changes.add(List.of(2, 1L, "inserted"));
+                    send(put(2, 2, "b"));
+                    return changes.build();
+                }))
+                .hasMessageContaining("id=2 would have two");
+        assertThat(rows()).containsExactly("1:a", "2:b");
+    }
+
+    @Test
+    void aWidenedKeyKeepsItsRowAndItsGrave() {
+        create(ORDERED);
+        send(put(-1, 1, "a"), put(2, 2, "b"), delete(2, 3));
+        moveAndFold();
+        alter(new SchemaEdit.Widen("id", ColumnType.parse("long")));
+        send(put(-1, 4, "c"), put(2, 2, "b"));
+        assertThat(rows()).containsExactly("-1:c");
+    }
+
+    @Test
+    void onlyTheLatestDeletesAreRemembered() {
+        create(new UpsertSpec(List.of("seq"), null, 4));
+        IntStream.range(0, 20).forEach(id -> send(delete(id, 9)));
+        append(0, IntStream.range(0, 20).mapToObj(id -> put(id, 1, "old")).toList());
+        publish(new Publisher(context(), "log", Duration.ZERO));
+        assertThat(rows()).contains("0:old", "7:old").doesNotContain("16:old", "17:old", "18:old", "19:old");
+    }
+
+    @Test
+    void debeziumsSnapshotHasNoOrderAndItsPlaceholdersAreFilled() {
+        create(DEBEZIUM);
+        String unchanged = "__debezium_unavailable_value";
+        send(envelope("r", 1, 100, "a"), envelope("r", 2, 100, "b"), envelope("r", 3, 100, "c"));
+        moveAndFold();
+        publisher = new Publisher(context().withSegmenting(Segmenting.ALWAYS), "log", Duration.ZERO);
+        String[] stream = {
+            envelope("u", 1, 90, "in flight"),
+            envelope("u", 2, 101, unchanged),
+            envelope("u", 2, 102, unchanged),
+            "{\"schema\":{\"type\":\"struct\"},\"payload\":%s}".formatted(envelope("d", 3, 103, "")),
+            envelope("c", 4, 104, "d"),
+            envelope("u", 4, 105, unchanged)
+        };
+        for (int replay = 0; replay < 2; replay++) {
+            send(stream);
+            assertThat(rows()).containsExactly("1:in flight", "2:b", "4:d");
+            assertVerified();
+        }
+        alter(new SchemaEdit.Add("port", ColumnType.parse("string")));
+        assertThat(table().source("log").mapping().get(3).name()).isEqualTo("after.port");
+        moveAndFold();
+        assertThat(rows()).containsExactly("1:in flight", "2:b", "4:d");
+        assertVerified();
+    }
+
+    @Test
+    void aRecordWithoutAKeyStopsOnlyItsLaneUntilItIsSetAside() {
+        create(ORDERED);
+        append(1, List.of("{\"seq\":1}", put(2, 2, "b")));
+        send(put(1, 1, "a"));
+        assertThat(rows()).containsExactly("1:a");
+        assertThat(publisher.obstacle().orElseThrow()).contains("a value for the key 'id'", "Lane 1");
+
+        save(new SetBadRecords(TABLE, table().schema().id(), "log", BadRecords.SET_ASIDE));
+        send(put(1, 3, "c"));
+        assertThat(rows()).containsExactly("1:c", "2:b");
+        assertThat(publisher.obstacle()).isEmpty();
+        assertThat(table().edits().setAside()).isEqualTo(1);
+        moveAndFold();
+        assertVerified();
+    }
+
+    @Test
+    void anExistingTableBecomesKeyedOnlyWithoutItsDuplicates() {
+        create(null);
+        send(put(1, 2, "late"), put(1, 1, "early"), put(2, 1, "first"));
+        moveAndFold();
+        send(put(2, 1, "second"));
+
+        assertThat(Rekeying.apply(context(), ORDERED, false)).isEqualTo(2);
+        assertThat(rows()).hasSize(4);
+        assertThat(Rekeying.apply(context(), ORDERED, true)).isEqualTo(2);
+        assertThat(rows()).containsExactly("1:late", "2:second");
+        send(put(1, 1, "early"), delete(2, 2));
+        assertThat(rows()).containsExactly("1:late");
+    }
+
+    @Test
+    void theCatalogRefusesWhatCouldDoubleAKeyAndVerifyFindsWhatItCannotSee() {
+        create(ORDERED);
+        send(put(1, 1, "a"));
+        append(0, List.of(put(1, 2, "b")));
+        Table table = table();
+        long schema = table.schema().id();
+        assertThatThrownBy(() -> alter(new SchemaEdit.Drop("seq"))).hasMessageContaining("order_by");
+        assertThatThrownBy(() -> alter(new SchemaEdit.Remap("id", "log", "other")))
+                .hasMessageContaining("shows no rows");
+        assertThatThrownBy(() -> save(new AttachSource(
+                        TABLE,
+                        schema,
+                        SourceSpec.rows("rows", dir.resolve("rows").toString(), 1))))
+                .hasMessageContaining("no row store");
+        assertThatThrownBy(() -> save(new SetUpsert(
+                        TABLE, schema, ORDERED, table.source("log").lanes().end())))
+                .hasMessageContaining("expected an edit");
+
+        LogEnds ends =
+                stores.log(table, table.source("log")).check(table.source("log").lanes());
+        try (Turn writing = Turn.await(context(), "log", ClaimKind.WRITE, LaneSet.NONE);
+                Turn editing = Turn.await(context(), "files", ClaimKind.EDIT, LaneSet.NONE)) {
+            Publish bare = new Publish(
+                    TABLE,
+                    "log",
+                    writing.token(),
+                    schema,
+                    List.of(new LaneRange(0, 1, 2, ends.revision().get(0))),
+                    ends.identity());
+            assertThatThrownBy(() -> save(bare)).hasMessageContaining("expected an edit");
+            save(StagedEdit.of(stores, table, editing.token(), DeadSet.NONE, List.of(), 0), bare);
+        }
+        assertThat(Verifier.verify(stores, table()).findings().toString()).contains("1 rows have the key of another");
+    }
+
+    @Test
+    void aDetachedLogBringsItsRowsBackOnlyIfNoKeyHasComeSince() {
+        create(ORDERED);
+        send(put(1, 1, "a"));
+        SourceSpec log = log(ORDERED)
+                .identifiedAs(requireNonNull(table().source("log").lanes().identity()));
+        save(new DetachSource(TABLE, table().schema().id(), "log", true));
+        save(new AttachSource(TABLE, table().schema().id(), log));
+        send(put(1, 2, "b"));
+        assertThat(rows()).containsExactly("1:b");
+
+        save(new DetachSource(TABLE, table().schema().id(), "log", true));
+        statements.execute("INSERT INTO port.loads VALUES (1, 3, 'c')");
+        assertThatThrownBy(() -> save(new AttachSource(TABLE, table().schema().id(), log)))
+                .hasMessageContaining("bring no rows back");
+    }
+
+    @Test
+    void aRowThatASalvageGaveUpNoLongerMakesOlderRecordsLose() throws IOException {
+        create(ORDERED);
+        send(put(1, 5, "lost"));
+        moveAndFold();
+        send(put(2, 5, "kept"));
+        try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                Files.delete(file);
+            }
+        }
+        new TableSalvager(context(), null).salvage();
+        send(put(1, 4, "older"), put(2, 4, "older"));
+        assertThat(rows()).containsExactly("1:older", "2:kept");
+    }
+
+    @Test
+    void aPurgeErasesReplacedRowsAndKeepsTheGraves() {
+        create(ORDERED);
+        send(put(1, 1, "secret"), put(2, 2, "secret"));
+        send(put(1, 3, "open"), delete(2, 4));
+        moveAndFold();
+        Purge purge = new Purge(context());
+        assertThat(Patience.until(Patience.LONG, () -> purge.round().isComplete()))
+                .isTrue();
+        assertThat(purge.round().unreachable().toString()).contains("hashes");
+
+        append(0, List.of(put(2, 2, "secret")));
+        publish(new Publisher(context(), "log", Duration.ZERO));
+        assertThat(rows()).containsExactly("1:open");
+        assertVerified();
+    }
+
+    private static String put(int id, int seq, String status) {
+        return "{\"id\":%s,\"seq\":%s,\"status\":\"%s\"}".formatted(id, seq, status);
+    }
+
+    private static String delete(int id, int seq) {
+        return "{\"id\":%s,\"seq\":%s,\"fedcat:op\":\"d\"}".formatted(id, seq);
+    }
+
+    private static String envelope(String op, int id, int lsn, String status) {
+        String row = "{\"id\":%s,\"status\":\"%s\"}".formatted(id, status);
+        return "{\"before\":%s,\"after\":%s,\"source\":{\"lsn\":%s},\"op\":\"%s\"}"
+                .formatted(op.equals("d") ? row : null, op.equals("d") ? null : row, lsn, op);
+    }
+
+    private void create(@Nullable UpsertSpec upsert) {
+        save(new CreateTable(
+                TABLE,
+                List.of(
+                        new ColumnSpec("id", ColumnType.parse("int"), true),
+                        new ColumnSpec("seq", ColumnType.parse("long"), false),
+                        new ColumnSpec("status", ColumnType.parse("string"), false)),
+                List.of(
+                        log(upsert),
+                        SourceSpec.files("files", dir.resolve("files").toString())),
+                upsert));
+    }
+
+    private SourceSpec log(@Nullable UpsertSpec upsert) {
+        Map<String, String> mapping = DEBEZIUM.equals(upsert) ? Map.of("seq", "source.lsn") : Map.of();
+        return new SourceSpec(
+                "log", SourceKind.LOG, dir.resolve("log").toString(), 2, LaneVector.EMPTY, null, 0, mapping);
+    }
+
+    private void send(String... records) {
+        append(0, List.of(records));
+        publish(publisher);
+    }
+
+    private void append(int lane, List<String> records) {
+        Table table = table();
+        stores.join(table, table.source("log"), table.schema().id());
+        stores.log(table, table.source("log"))
+                .append(lane, records.stream().map(text -> text.getBytes(UTF_8)).toList());
+    }
+
+    private static void publish(Publisher one) {
+        try (one) {
+            one.drain();
+        }
+    }
+
+    private void moveAndFold() {
+        String from = "log";
+        new Mover(context(), Route.of(from, "files").every(Duration.ZERO).lanesPerHandOff(Integer.MAX_VALUE)).drain();
+        new Folder(context(), "files", Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
+    }
+
+    private List<String> rows() {
+        return engine
+                .query("SELECT id || ':' || status FROM port.loads ORDER BY id", CutSource.newest(client))
+                .toList()
+                .stream()
+                .map(row -> String.valueOf(row.get(0)))
+                .toList();
+    }
+
+    private void assertVerified() {
+        assertThat(Verifier.verify(stores, table()).findings()).isEmpty();
+    }
+
+    private void alter(SchemaEdit edit) {
+        save(new Alter(TABLE, table().schema().id(), List.of(edit)));
+    }
+
+    private void save(Change... changes) {
+        client.submit(Commit.of("ana", changes)).join().orThrow();
+    }
+
+    private Table table() {
+        return client.cut(TABLE).join().table();
+    }
+
+    private WorkerContext context() {
+        return WorkerContext.of(client, stores, TABLE, "worker").withListener(event -> {});
+    }
+}

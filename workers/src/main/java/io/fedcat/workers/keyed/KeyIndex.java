@@ -1,0 +1,148 @@
+package io.fedcat.workers.keyed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.change.Edit;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadFiles;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyMap;
+import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Version;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows the live row and the grave of each key of a keyed table, as of one cut. It lies in the heap and is made from the table itself, so
+ * losing it changes no answer. A dead origin counts as absent, so statements never need to touch it. One thread at a time may use it.
+ */
+public final class KeyIndex {
+    private final Stores stores;
+    private final Set<String> graveFiles = new HashSet<>();
+
+    private KeyMap rows = new KeyMap(0);
+    private KeyMap graves = new KeyMap(0);
+    private DeadSet dead = DeadSet.NONE;
+
+    /** The cut all of whose live rows it has. */
+    private @Nullable Table seen;
+
+    public KeyIndex(Stores stores) {
+        this.stores = stores;
+    }
+
+    /** Brings it to a cut. That reads the rows that others have added, or all of them if it cannot tell which those are. */
+    public void follow(Table table) {
+        LiveRows live = LiveRows.keysOf(stores, table);
+        Table last = seen;
+        if (last != null && continues(last, table)) {
+            dead = stores.deadRows().of(table);
+            live.forThose(LiveRows.between(last, table), live.eachKey(rows::put));
+        } else {
+            seen = null;
+            dead = DeadSet.NONE;
+            rows = new KeyMap(table.schema().orderColumns().size(), origin -> dead.contains(origin));
+            forgetGraves(table);
+            live.forAll(live.eachKey(rows::put));
+            dead = stores.deadRows().of(table);
+        }
+        followGraves(table);
+        seen = table;
+    }
+
+    /** Takes in a resolution of the last cut that it followed, once that has been saved. */
+    public void apply(Resolution saved, Edit edit) {
+        seen = null;
+        saved.rows().forEach((key, version) -> {
+            if (!version.isDeleted()) {
+                rows.put(key, version);
+            }
+        });
+        saved.graves().forEach(this::bury);
+        if (edit.graves() != null) {
+            graveFiles.add(edit.graves());
+        }
+        seen = saved.tableAfter();
+    }
+
+    DeadSet dead() {
+        return dead;
+    }
+
+    @Nullable
+    Version liveRow(Key key) {
+        Version version = rows.get(key);
+        return version == null || dead.contains(version.origin()) ? null : version;
+    }
+
+    @Nullable
+    Version grave(Key key) {
+        return graves.get(key);
+    }
+
+    private void followGraves(Table table) {
+        List<DeadFile> listed = table.edits().ofGraves();
+        DeadFiles store = stores.files(table, table.editStore().orElseThrow()).deadFiles();
+        if (graves.size() > 2 * listed.stream().mapToLong(store::countGraves).sum()) {
+            forgetGraves(table);
+        }
+        for (DeadFile file : listed) {
+            if (!graveFiles.contains(file.path())) {
+                store.readGraves(file).forEach(this::bury);
+            }
+        }
+        graveFiles.clear();
+        listed.forEach(file -> graveFiles.add(file.path()));
+    }
+
+    private void forgetGraves(Table table) {
+        graves = new KeyMap(table.schema().orderColumns().size());
+        graveFiles.clear();
+    }
+
+    private void bury(Key key, Order order) {
+        graves.merge(key, Version.deleted(order), Version::orLater);
+    }
+
+    /** Whether the later cut has only added origins and deaths. A restore issues origins again, and a salvage or a detach takes rows away. */
+    private static boolean continues(Table earlier, Table later) {
+        return lineageOf(earlier).equals(lineageOf(later))
+                && later.edits().count() >= earlier.edits().count()
+                && later.edits().written() >= earlier.edits().written()
+                && logsOf(later)
+                        .allMatch(log -> log.lanes()
+                                .end()
+                                .hasReached(earlier.source(log.name()).lanes().end()));
+    }
+
+    /** A log's key fields tell when it was attached. */
+    private static List<?> lineageOf(Table table) {
+        Set<Integer> deciding =
+                KeyReader.columnsOf(table.schema()).stream().map(Column::id).collect(Collectors.toSet());
+        return List.of(
+                table.catalogId(),
+                table.id(),
+                table.restoredAt(),
+                table.edits().resetAt(),
+                requireNonNull(table.schema().upsert()),
+                logsOf(table)
+                        .flatMap(log -> log.mapping().stream())
+                        .filter(field -> deciding.contains(field.column()))
+                        .toList());
+    }
+
+    private static Stream<Source> logsOf(Table table) {
+        return table.sources().stream().filter(source -> source.kind() == SourceKind.LOG);
+    }
+}

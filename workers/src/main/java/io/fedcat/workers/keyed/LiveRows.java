@@ -1,0 +1,117 @@
+package io.fedcat.workers.keyed;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.key.Version;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.workers.turn.Activity;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Reads some columns of the live rows of one cut, on all cores. Its actions are called on many threads at once. */
+record LiveRows(Stores stores, TableScan scan) {
+    static LiveRows keysOf(Stores stores, Table table) {
+        return new LiveRows(stores, TableScan.of(table).select(KeyReader.columnsOf(table.schema())));
+    }
+
+    /** The origins that one cut of a keyed table has issued since an earlier one with the same log. */
+    static DeadSet between(Table earlier, Table later) {
+        DeadSet.Builder issued = new DeadSet.Builder();
+        issued.add(
+                Edits.SOURCE,
+                LaneRange.of(0, earlier.edits().written(), later.edits().written()));
+        for (Source log : later.sources()) {
+            for (int lane = 0;
+                    log.kind() == SourceKind.LOG && lane < log.lanes().count();
+                    lane++) {
+                LaneVector end = earlier.source(log.name()).lanes().end();
+                issued.add(
+                        log.name(),
+                        LaneRange.of(
+                                lane,
+                                lane < end.size() ? end.get(lane) : 0,
+                                log.lanes().end().get(lane)));
+            }
+        }
+        return issued.build();
+    }
+
+    void forAll(Consumer<Batch> action) {
+        splits().parallelStream().forEach(split -> read(split, action));
+    }
+
+    /** Passes on the rows with these origins. It begins with the newest rows, and ends once it has found all. */
+    void forThose(DeadSet origins, Consumer<Batch> action) {
+        DeadSet wanted =
+                origins.isEmpty() ? origins : origins.minus(stores.deadRows().of(scan.table()));
+        if (wanted.isEmpty()) {
+            return;
+        }
+        List<Split> likely = splits().stream()
+                .filter(split -> mayHave(split, wanted))
+                .sorted(Comparator.comparingLong(split -> split instanceof Split.OfFile file
+                        ? -Snapshot.tokenIn(file.file().path())
+                        : Long.MIN_VALUE))
+                .toList();
+        AtomicLong missing = new AtomicLong(wanted.size());
+        for (int from = 0; from < likely.size() && missing.get() > 0; from = 2 * from + 1) {
+            likely.subList(from, Math.min(likely.size(), 2 * from + 1)).parallelStream()
+                    .forEach(split -> read(split, batch -> {
+                        Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));
+                        missing.addAndGet(-found.size());
+                        action.accept(found);
+                    }));
+        }
+    }
+
+    /** An action for batches that have the key and the order. */
+    Consumer<Batch> eachKey(BiConsumer<Key, Version> action) {
+        return batch -> {
+            KeyReader keys = new KeyReader(scan.table().schema(), scan.columns());
+            for (int row = 0; row < batch.size(); row++) {
+                action.accept(keys.key(batch, row), keys.version(batch, row));
+            }
+        };
+    }
+
+    private List<Split> splits() {
+        try (Stream<Split> listed = scan.splitsThroughCache(stores)) {
+            return listed.toList();
+        }
+    }
+
+    private void read(Split split, Consumer<Batch> action) {
+        try (BatchReader batches = scan.batches(stores, split)) {
+            for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                action.accept(batch);
+                Activity.ofThisThread().step();
+            }
+        }
+    }
+
+    private static boolean mayHave(Split split, DeadSet wanted) {
+        if (split instanceof Split.OfFile file) {
+            return wanted.mostIn(file.file()) > 0;
+        }
+        List<LaneRange> ranges = split instanceof Split.OfCache cached
+                ? cached.ranges()
+                : split instanceof Split.OfLanes lanes ? lanes.ranges() : List.of(((Split.OfLane) split).range());
+        return ranges.stream().anyMatch(range -> wanted.countIn(split.source(), range) > 0);
+    }
+}

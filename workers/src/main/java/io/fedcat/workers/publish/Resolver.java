@@ -1,0 +1,200 @@
+package io.fedcat.workers.publish;
+
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogTail;
+import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.cache.Block;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.RecordFailure;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.ChangeRecords;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.bad.SettingAside;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.keyed.KeyIndex;
+import io.fedcat.workers.keyed.Resolution;
+import io.fedcat.workers.turn.Turn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes a keyed table's log. Each round decodes the new records, and commits them together with an edit that kills the rows which they
+ * replace. It holds the edit claim only for that last part, so statements get their turns between rounds.
+ */
+final class Resolver {
+    private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
+
+    private static final long BYTES_PER_ROUND = 64 << 20;
+
+    /** What stops a lane may go away without a commit, as when a record's Avro schema arrives. */
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
+
+    /** @param left how many more positions the lanes had */
+    record Round(Optional<Problem> refusal, long positions, long left) {}
+
+    private record Attempt(
+            Turn turn,
+            Screening screening,
+            Table decodedUnder,
+            Source log,
+            List<LaneRange> grown,
+            NewChanges changes,
+            SettingAside bad) {}
+
+    private record Stop(String advice, long schemaId, long atNanos) {}
+
+    private final WorkerContext context;
+    private final Segments segments;
+    private final Map<Integer, Stop> stops = new ConcurrentSkipListMap<>();
+
+    private @Nullable KeyIndex index;
+
+    Resolver(WorkerContext context, Segments segments) {
+        this.context = context;
+        this.segments = segments;
+    }
+
+    /** Why a lane is stopped, if any is. Any thread may ask. */
+    Optional<String> obstacle() {
+        return stops.values().stream().map(Stop::advice).findFirst();
+    }
+
+    /** For a table that is no longer keyed. */
+    void forget() {
+        index = null;
+        stops.clear();
+    }
+
+    Round publish(Turn turn, Screening screening, Table table, Block block, boolean withSegments) {
+        Source log = table.source(block.source());
+        KeyIndex keys = index == null ? new KeyIndex(context.stores()) : index;
+        index = keys;
+        // Not under the edit claim, since it may read the whole table.
+        keys.follow(table);
+        List<Integer> lanes =
+                block.lanes().filter(lane -> !isResting(lane, table)).boxed().toList();
+        if (lanes.isEmpty()) {
+            return new Round(Optional.empty(), 0, 0);
+        }
+        try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
+            LogTail tail = context.stores().log(table, log).tail(log.lanes(), lanes, memory.bytes());
+            SettingAside bad = new SettingAside(context.stores(), table, log.name(), turn.token());
+            NewChanges changes = new NewChanges(
+                    tail, ChangeRecords.of(table, log), log.setsAside() ? bad : Undecodable.STOP, memory);
+            lanes.forEach(stops::remove);
+            List<LaneRange> grown = new ArrayList<>(tail.grown());
+            while (!grown.isEmpty()) {
+                try {
+                    grown.forEach(changes::requireNoKnownFailure);
+                    Runnable onPublished =
+                            withSegments ? segments.write(table, block, changes.asRows(grown)) : () -> {};
+                    Optional<Problem> refusal =
+                            commit(new Attempt(turn, screening, table, log, grown, changes, bad), keys);
+                    if (refusal.isEmpty()) {
+                        onPublished.run();
+                    } else {
+                        bad.abandon();
+                    }
+                    return new Round(refusal, positions(grown), tail.left());
+                } catch (StoreException e) {
+                    if (!(e instanceof RecordFailure at) || !grown.removeIf(range -> range.lane() == at.lane())) {
+                        throw e;
+                    }
+                    stop(table, at.lane(), e);
+                }
+            }
+            return new Round(Optional.empty(), 0, 0);
+        }
+    }
+
+    private Optional<Problem> commit(Attempt attempt, KeyIndex keys) {
+        Turn turn = attempt.turn;
+        Table decodedUnder = attempt.decodedUnder;
+        Source log = attempt.log;
+        List<LaneRange> grown = attempt.grown;
+        NewChanges changes = attempt.changes;
+        Source home = Editor.homeOf(decodedUnder);
+        try (Turn editing = Turn.await(context.withListener(event -> {}), home.name(), ClaimKind.EDIT, LaneSet.NONE)) {
+            Table table = editing.table();
+            if (table.schema().id() != decodedUnder.schema().id()
+                    || table.restoredAt() != decodedUnder.restoredAt()
+                    || !table.source(log.name())
+                            .lanes()
+                            .end()
+                            .equals(log.lanes().end())) {
+                return Optional.of(new Problem(
+                        ErrorCode.BOUND_BEHIND,
+                        "expected the table as it was when its new records were read; found it changed"));
+            }
+            Resolution resolution = new Resolution(table, table.source(log.name()), changes.format(), keys);
+            grown.forEach(range -> resolution.add(range, changes.read(range)));
+            DeadSet setAside = attempt.bad
+                    .save()
+                    .inLanes(lane -> !stops.containsKey(lane))
+                    .minus(context.stores().deadRows().of(table));
+            Edit edit = resolution.stage(context.stores(), editing.token(), setAside);
+            Publish publish = new Publish(
+                    table.name(), log.name(), turn.token(), table.schema().id(), grown, changes.identity());
+            String what = positions(grown) + " positions"
+                    + (resolution.outdated() == 0 ? "" : ", " + resolution.outdated() + " of them outdated");
+            turn.report(Step.STAGED, positions(grown), what);
+            List<Change> all = setAside.isEmpty()
+                    ? List.of(edit, publish)
+                    : List.of(edit, publish, attempt.screening.edit(table, setAside));
+            Optional<Problem> refusal = turn.commit(all, Step.PUBLISHED, positions(grown), what);
+            if (refusal.isEmpty()) {
+                keys.apply(resolution, edit);
+                warnOfIncomplete(resolution.incomplete());
+            }
+            return refusal;
+        }
+    }
+
+    private void warnOfIncomplete(long records) {
+        if (records > 0) {
+            LOG.warn(
+                    "{} updates of {} left out a long value that was unchanged, and the table had no row to take it from. It is null."
+                            + " Have Debezium take a snapshot, and set REPLICA IDENTITY FULL",
+                    records,
+                    context.table());
+        }
+    }
+
+    /** Nothing after a record may be published while its key is unknown. */
+    private void stop(Table table, int lane, StoreException why) {
+        String advice =
+                "%s. Lane %s publishes nothing until the column is widened, remapped or dropped, or the log sets bad records aside"
+                        .formatted(why.getMessage(), lane);
+        stops.put(lane, new Stop(advice, table.schema().id(), System.nanoTime()));
+        context.reportFailure(why);
+    }
+
+    private boolean isResting(int lane, Table table) {
+        Stop stop = stops.get(lane);
+        return stop != null
+                && stop.schemaId == table.schema().id()
+                && System.nanoTime() - stop.atNanos < RETRY_AFTER.toNanos();
+    }
+
+    private static long positions(List<LaneRange> ranges) {
+        return ranges.stream().mapToLong(LaneRange::length).sum();
+    }
+}

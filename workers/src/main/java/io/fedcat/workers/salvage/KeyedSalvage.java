@@ -1,0 +1,76 @@
+package io.fedcat.workers.salvage;
+
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.Fold;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.ChangeRecords;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.bad.SettingAside;
+import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.keyed.KeyIndex;
+import io.fedcat.workers.keyed.Resolution;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, and voids the key indexes. */
+final class KeyedSalvage {
+    private KeyedSalvage() {}
+
+    /** @param changes the rest of the commit */
+    static Edit editFor(Stores stores, Table table, long token, List<Change> changes) {
+        Table left = changes.stream().reduce(table, KeyedSalvage::without, (one, other) -> other);
+        Edit edit = changes.stream()
+                .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
+                .findAny()
+                .map(publish -> resolve(stores, left, token, publish))
+                .orElseGet(() -> StagedEdit.of(stores, left, token, DeadSet.NONE, List.of(), 0));
+        return edit.resetting();
+    }
+
+    private static Edit resolve(Stores stores, Table left, long token, Publish publish) {
+        Source log = left.source(publish.source());
+        ChangeRecords format = ChangeRecords.of(left, log);
+        Resolution resolution = new Resolution(left, log, format, new KeyIndex(stores));
+        SettingAside bad = new SettingAside(stores, left, log.name(), publish.token());
+        Projection columns = format.decoded().asking(log.setsAside() ? bad : Undecodable.STOP);
+        for (LaneRange range : publish.ranges()) {
+            LaneRange kept = range.onFrom(log.lanes().end().get(range.lane()));
+            resolution.add(kept, stores.log(left, log).batches(kept, columns));
+        }
+        bad.save();
+        return resolution.stage(stores, token, DeadSet.NONE);
+    }
+
+    /** The table less what a change gives up. */
+    private static Table without(Table table, Change change) {
+        if (change instanceof Fold fold) {
+            Source files = table.source(fold.source());
+            return table.with(files.with(
+                    files.files().with(new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId()), List.of())));
+        }
+        if (!(change instanceof HandOff handOff)) {
+            return table;
+        }
+        Source log = table.source(handOff.source());
+        LaneBounds bounds = log.lanes();
+        long[] start = bounds.start().toArray();
+        long[] end = bounds.end().toArray();
+        for (LaneRange range : handOff.ranges()) {
+            start[range.lane()] = range.to();
+            end[range.lane()] = Math.max(end[range.lane()], range.to());
+        }
+        return table.with(log.with(
+                new LaneBounds(LaneVector.of(start), LaneVector.of(end), bounds.revision(), bounds.identity())));
+    }
+}
