@@ -71,6 +71,11 @@ public final class WorkerPool implements AutoCloseable {
     /** Pools that start together then split the free tables, and take few from each other afterwards. */
     private static final int MAX_CLAIMS_PER_LOOK = 128;
 
+    /** A pool that lists more tables than this rests in proportion, or it would keep one of a node's cores busy. */
+    private static final int FEW_TABLES = 10_000;
+
+    private static final int REST_PER_LISTING = 10;
+
     private final FedcatClient client;
     private final StoreSettings settings;
     private final PoolOptions options;
@@ -131,9 +136,20 @@ public final class WorkerPool implements AutoCloseable {
         LOG.info("The pool {} runs the workers of {}", name, options.tables());
         try (scheduler) {
             Duration pause = Duration.ZERO;
+            long lookAtNanos = System.nanoTime();
             while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
+                if (System.nanoTime() - lookAtNanos < 0) {
+                    report();
+                    continue;
+                }
                 try {
-                    pause = look() ? Duration.ZERO : LOOK_EVERY;
+                    long beganNanos = System.nanoTime();
+                    Listed found = list();
+                    Duration rest = found.tables().size() > FEW_TABLES
+                            ? Duration.ofNanos(REST_PER_LISTING * (System.nanoTime() - beganNanos))
+                            : Duration.ZERO;
+                    pause = look(found) ? Duration.ZERO : LOOK_EVERY;
+                    lookAtNanos = System.nanoTime() + (pause.isZero() ? 0 : rest.toNanos());
                 } catch (CatalogException e) {
                     LOG.warn("Could not list the tables, and goes on with those that it has: {}", e.getMessage());
                     pause = LOOK_EVERY;
@@ -152,8 +168,7 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     /** Brings the pool in line with the catalog. Returns whether more tables wait to be claimed. */
-    private boolean look() {
-        Listed found = list();
+    private boolean look(Listed found) {
         Map<TableName, TableList.Entry> listed = found.tables();
         letGo(listed);
         dropped.collect(found.dropped());
@@ -165,7 +180,7 @@ public final class WorkerPool implements AutoCloseable {
                 wanted.stream().filter(table -> table.pool() == null).toList();
         Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
         free.stream()
-                .limit(MAX_CLAIMS_PER_LOOK)
+                .limit(Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000))
                 .forEach(table ->
                         attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name()))));
         boolean more = free.size() > attempts.size();
