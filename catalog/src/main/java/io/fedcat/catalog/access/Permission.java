@@ -54,7 +54,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
         if (!claims.isLive(token)) {
             return false;
         }
-        Claim claim = claims.live(token);
+        Claim claim = claims.asGranted(token);
         return rights.owns(claim.principal()) && rights.has(RequiredGrants.toHold(claim.kind()), claim.table());
     }
 
@@ -103,7 +103,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
 
     /** Tokens count upwards, so anybody can guess one. One that has ended is left for the fence to refuse. */
     private void requireHolder(long token) {
-        if (claims.isLive(token) && !rights.owns(claims.live(token).principal())) {
+        if (claims.isLive(token) && !rights.owns(claims.asGranted(token).principal())) {
             throw ErrorCode.FORBIDDEN.exception(
                     "expected a claim that '%s' acquired; found token %d, which is another principal's",
                     rights.identity().principal(), token);

@@ -1,5 +1,7 @@
 package io.fedcat.catalog.claims;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.model.claim.Claim;
 import java.util.List;
@@ -12,11 +14,22 @@ record ClaimCharges(Shares byNamespace, Shares byPrincipal) {
     private static final long CLAIM_BYTES = 400;
 
     static ClaimCharges of(List<Claim> claims) {
-        ClaimCharges charges = NONE;
+        Map<String, long[]> byNamespace = new HashMap<>();
+        Map<String, long[]> byPrincipal = new HashMap<>();
         for (Claim claim : claims) {
-            charges = charges.plus(claim);
+            long bytes = bytesOf(claim);
+            byNamespace.computeIfAbsent(claim.table().namespace(), first -> new long[1])[0] += bytes;
+            byPrincipal.computeIfAbsent(principalOf(claim), first -> new long[1])[0] += bytes;
         }
-        return charges;
+        return new ClaimCharges(sharesOf(byNamespace), sharesOf(byPrincipal));
+    }
+
+    private static Shares sharesOf(Map<String, long[]> sums) {
+        Shares shares = Shares.NONE;
+        for (Map.Entry<String, long[]> sum : sums.entrySet()) {
+            shares = shares.plus(sum.getKey(), sum.getValue()[0]);
+        }
+        return shares;
     }
 
     ClaimCharges plus(Claim claim) {

@@ -38,41 +38,26 @@ public final class Claims {
 
     public static final Claims EMPTY = none(0);
 
-    /** When to look whether a claim has expired. A renewal leaves this alone, so most looks only set a later one. */
-    private record Look(long atMs, long token) implements Comparable<Look> {
-        static Look at(Claim claim) {
-            return new Look(claim.expiresAtMs(), claim.token());
-        }
-
-        @Override
-        public int compareTo(Look other) {
-            return atMs == other.atMs ? Long.compare(token, other.token) : Long.compare(atMs, other.atMs);
-        }
-    }
-
-    private record Held(Claim claim, Look look) {}
-
-    private final HashTrie<Long, Held> byToken;
-    private final TreePSet<Look> looks;
+    private final ClaimTree byToken;
+    private final int size;
     private final LaneIndex byLane;
     private final long lastToken;
     private final ClaimCharges charges;
 
     private Claims(
-            HashTrie<Long, Held> byToken,
-            TreePSet<Look> looks,
+            ClaimTree byToken, int size,
             LaneIndex byLane,
             long lastToken,
             ClaimCharges charges) {
         this.byToken = byToken;
-        this.looks = looks;
+        this.size = size;
         this.byLane = byLane;
         this.lastToken = lastToken;
         this.charges = charges;
     }
 
     public static Claims none(long lastToken) {
-        return new Claims(HashTrie.empty(), TreePSet.empty(), LaneIndex.EMPTY, lastToken, ClaimCharges.NONE);
+        return new Claims(ClaimTree.EMPTY, 0, LaneIndex.EMPTY, lastToken, ClaimCharges.NONE);
     }
 
     public long lastToken() {
@@ -90,13 +75,13 @@ public final class Claims {
     }
 
     public int size() {
-        return looks.size();
+        return size;
     }
 
-    /** In an order that depends only on their tokens. */
+    /** In the order of their tokens. */
     public List<Claim> all() {
         List<Claim> all = new ArrayList<>(size());
-        byToken.forEach((token, held) -> all.add(held.claim));
+        byToken.forEach((claim, expiresAtMs) -> all.add(expiringAt(claim, expiresAtMs)));
         return all;
     }
 
@@ -128,14 +113,9 @@ public final class Claims {
                 .reduce(lastToken(), Math::min);
     }
 
-    /** Those of these that are live. It is quicker than asking for each. */
-    public List<Claim> liveAmong(List<Long> tokens) {
-        List<Held> found = byToken.getAll(tokens);
-        List<Claim> claims = new ArrayList<>(found.size());
-        for (int i = 0; i < found.size(); i++) {
-            claims.add(found.get(i).claim);
-        }
-        return claims;
+    /** Those of the first so many that are live, {@link #asGranted}. It is quicker than asking for each. */
+    public List<Claim> liveAmong(long[] tokens, int count) {
+        return byToken.getAll(tokens, count);
     }
 
     public boolean isLive(long token) {
@@ -143,14 +123,19 @@ public final class Claims {
     }
 
     public Claim live(long token) {
-        Held held = byToken.get(token);
-        if (held == null) {
+        return expiringAt(asGranted(token), byToken.expiryOf(token));
+    }
+
+    /** Likewise and more quickly, but its expiry may be out of date. */
+    public Claim asGranted(long token) {
+        Claim claim = byToken.get(token);
+        if (claim == null) {
             throw ErrorCode.CLAIM_ENDED.exception(
                     "expected the token of a live claim; found %d, which %s. Acquire a claim, then read a new cut",
                     token,
                     token < 1 || token > lastToken ? "was never granted" : "expired, was released or was taken over");
         }
-        return held.claim;
+        return claim;
     }
 
     /** Adds a claim under the next token. */
@@ -203,20 +188,11 @@ public final class Claims {
 
     /** Gives those of these claims that are live their full lifetime again. */
     public Claims renew(List<Long> tokens, long clockMs) {
-        HashTrie.Editor<Long, Held> changed = byToken.edit();
-        for (Long token : tokens) {
-            Held held = changed.get(token);
-            if (held != null) {
-
-                Claim renewed = expiringAt(held.claim, clockMs + held.claim.ttlMs());
-                changed.set(token, new Held(renewed, held.look));
-            }
-        }
-        return new Claims(changed.build(), looks, byLane, lastToken, charges);
+        return new Claims(byToken.renewed(tokens, clockMs), size, byLane, lastToken, charges);
     }
 
     static Claim expiringAt(Claim old, long expiresAtMs) {
-        return new Claim(
+        return old.expiresAtMs() == expiresAtMs ? old : new Claim(
                 old.token(),
                 old.table(),
                 old.source(),
@@ -242,41 +218,28 @@ public final class Claims {
     }
 
     public Claims expire(long clockMs) {
-        Claims rest = this;
-        while (!rest.looks.isEmpty() && rest.looks.first().atMs <= clockMs) {
-            Claim claim = rest.live(rest.looks.first().token);
-            rest = claim.expiresAtMs() <= clockMs ? rest.minus(claim) : rest.lookingAgainAtFirst(claim);
+        if (!byToken.mayHaveExpiredBy(clockMs)) {
+            return this;
+        }
+        List<Claim> ended = new ArrayList<>();
+        Claims rest = new Claims(byToken.withoutExpired(clockMs, ended::add), size, byLane, lastToken, charges);
+        for (Claim claim : ended) {
+            rest = rest.minus(claim, rest.byToken);
         }
         return rest;
     }
 
-    private Claims lookingAgainAtFirst(Claim claim) {
-        Look next = Look.at(claim);
-        return new Claims(
-                byToken.plus(claim.token(), new Held(claim, next)),
-                looks.minusFirst().plus(next),
-                byLane,
-                lastToken,
-                charges);
-    }
-
     private Claims plus(Claim claim) {
-        Look look = Look.at(claim);
         return new Claims(
-                byToken.plus(claim.token(), new Held(claim, look)),
-                looks.plus(look),
-                byLane.plus(claim),
-                Math.max(lastToken, claim.token()),
-                charges.plus(claim));
+                byToken.plus(claim), size + 1, byLane.plus(claim), Math.max(lastToken, claim.token()), charges.plus(claim));
     }
 
     private Claims minus(Claim claim) {
-        return new Claims(
-                byToken.minus(claim.token()),
-                looks.minus(Objects.requireNonNull(byToken.get(claim.token())).look),
-                byLane.minus(claim),
-                lastToken,
-                charges.minus(claim));
+        return minus(claim, byToken.minus(claim.token()));
+    }
+
+    private Claims minus(Claim claim, ClaimTree others) {
+        return new Claims(others, size - 1, byLane.minus(claim), lastToken, charges.minus(claim));
     }
 
     public void write(FrameWriter out) throws IOException {
@@ -295,21 +258,11 @@ public final class Claims {
 
     /** @param runner runs all the tasks in any order before it returns */
     static Claims of(List<Claim> claims, long lastToken, Consumer<List<Runnable>> runner) {
-        List<Look> looks = claims.stream().map(Look::at).toList();
-        HashTrie.Editor<Long, Held> byToken = EMPTY.byToken.edit();
-        Task<TreePSet<Look>> inOrder = new Task<>(() -> InOrder.treeOf(looks, Comparator.naturalOrder()));
+        Task<ClaimTree> byToken = new Task<>(() -> ClaimTree.of(claims, repeated -> BrokenInvariant.unless(false, "each token once", repeated)));
         Task<LaneIndex> byLane = new Task<>(() -> LaneIndex.of(claims));
         Task<ClaimCharges> charges = new Task<>(() -> ClaimCharges.of(claims));
-        runner.accept(List.of(
-                () -> IntStream.range(0, claims.size()).forEach(i -> {
-                    Claim claim = claims.get(i);
-                    BrokenInvariant.unless(byToken.get(claim.token()) == null, "each token once", claim);
-                    byToken.set(claim.token(), new Held(claim, looks.get(i)));
-                }),
-                inOrder,
-                byLane,
-                charges));
-        return new Claims(byToken.build(), inOrder.result(), byLane.result(), lastToken, charges.result());
+        runner.accept(List.of(byLane, byToken, charges));
+        return new Claims(byToken.result(), claims.size(), byLane.result(), lastToken, charges.result());
     }
 
     /** Checks what {@link #read} does not. */

@@ -18,9 +18,10 @@ import org.pcollections.TreePMap;
  * Which claim covers which lanes. It has an entry for each run of lanes, and runs of one kind never overlap. Each table has
  * a small tree of its own, because one tree for all would compare eighteen table names in every look-up.
  *
+ * @param byTable a table with one claim of one run has just that claim, as most in a large catalog do
  * @param size the number of runs in all tables
  */
-record LaneIndex(HashTrie<TableName, TreePMap<Start, Cover>> byTable, int size) {
+record LaneIndex(HashTrie<TableName, Object> byTable, int size) {
     static final LaneIndex EMPTY = new LaneIndex(HashTrie.empty(), 0);
 
     /** A file store has no lanes, and is claimed as if it had one. */
@@ -73,10 +74,10 @@ record LaneIndex(HashTrie<TableName, TreePMap<Start, Cover>> byTable, int size) 
     }
 
     static LaneIndex of(List<Claim> claims) {
-        HashTrie.Editor<TableName, TreePMap<Start, Cover>> byTable = EMPTY.byTable.edit();
+        HashTrie.Editor<TableName, Object> byTable = EMPTY.byTable.edit();
         int size = 0;
         for (Claim claim : claims) {
-            byTable.set(claim.table(), withRunsOf(claim, byTable.get(claim.table())));
+            byTable.set(claim.table(), with(claim, byTable.get(claim.table())));
             size += runsOf(claim).size();
         }
         return new LaneIndex(byTable.build(), size);
@@ -84,12 +85,24 @@ record LaneIndex(HashTrie<TableName, TreePMap<Start, Cover>> byTable, int size) 
 
     LaneIndex plus(Claim claim) {
         return new LaneIndex(
-                byTable.plus(claim.table(), withRunsOf(claim, byTable.get(claim.table()))),
+                byTable.plus(claim.table(), with(claim, byTable.get(claim.table()))),
                 size + runsOf(claim).size());
     }
 
-    private static TreePMap<Start, Cover> withRunsOf(Claim claim, @Nullable TreePMap<Start, Cover> runs) {
-        TreePMap<Start, Cover> more = Objects.requireNonNullElse(runs, TreePMap.empty());
+    private static Object with(Claim claim, @Nullable Object others) {
+        return others == null && runsOf(claim).size() == 1 ? claim : withRunsOf(claim, treeOf(others));
+    }
+
+    @SuppressWarnings("unchecked") // See byTable.
+    private static TreePMap<Start, Cover> treeOf(@Nullable Object runs) {
+        if (runs instanceof Claim only) {
+            return withRunsOf(only, TreePMap.empty());
+        }
+        return runs == null ? TreePMap.empty() : (TreePMap<Start, Cover>) runs;
+    }
+
+    private static TreePMap<Start, Cover> withRunsOf(Claim claim, TreePMap<Start, Cover> runs) {
+        TreePMap<Start, Cover> more = runs;
         for (LaneSet.Run run : runsOf(claim)) {
             more = more.plus(Start.of(claim, run.first()), new Cover(run.last(), claim.token()));
         }
@@ -107,7 +120,7 @@ record LaneIndex(HashTrie<TableName, TreePMap<Start, Cover>> byTable, int size) 
     }
 
     private TreePMap<Start, Cover> runsOn(TableName table) {
-        return Objects.requireNonNullElse(byTable.get(table), TreePMap.empty());
+        return treeOf(byTable.get(table));
     }
 
     private static List<LaneSet.Run> runsOf(Claim claim) {

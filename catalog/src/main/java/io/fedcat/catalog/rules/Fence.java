@@ -13,7 +13,7 @@ final class Fence {
     private Fence() {}
 
     static Claim require(Claims claims, long token, Table table, Source source, ClaimKind kind) {
-        Claim claim = claims.live(token);
+        Claim claim = claims.asGranted(token);
         if (claim.kind() != kind
                 || !claim.table().equals(table.name())
                 || !claim.source().equals(source.name())) {
