@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.Fenced;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Commit;
@@ -21,20 +22,24 @@ final class Prefetch {
 
     /** @return a number without meaning, which depends on all that was read, so that the compiler keeps the reading */
     static long of(State state, List<Command> commands) {
-        List<TableName> names = new ArrayList<>(commands.size());
-        List<Long> tokens = new ArrayList<>(commands.size());
+        if (commands.size() < 2) {
+            return 0;
+        }
+        List<TableName> published = new ArrayList<>(commands.size());
+        List<TableName> others = new ArrayList<>(commands.size());
+        long[] tokens = new long[commands.size()];
+        int count = 0;
         for (Command command : commands) {
             if (command instanceof Command.Submit submit
                     && submit.request() instanceof Commit commit
                     && commit.changes().get(0) instanceof Fenced fenced) {
-                names.add(commit.changes().get(0).table());
-                tokens.add(fenced.token());
+                (fenced instanceof Publish ? published : others).add(commit.changes().get(0).table());
+                tokens[count++] = fenced.token();
             }
         }
-        return names.size() < 2
-                ? 0
-                : ofClaims(state.claims().liveAmong(tokens))
-                        + ofTables(state.tables().unpackedAmong(names));
+        return ofClaims(state.claims().liveAmong(tokens, count))
+                + state.tables().prefetchEnds(published, others::add)
+                + ofTables(state.tables().unpackedAmong(others));
     }
 
     private static long ofClaims(List<Claim> claims) {

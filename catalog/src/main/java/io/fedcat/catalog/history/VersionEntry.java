@@ -1,5 +1,7 @@
 package io.fedcat.catalog.history;
 
+import io.fedcat.catalog.tables.PublishedTable;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
@@ -56,8 +58,20 @@ public final class VersionEntry {
 
     public static byte[] encode(
             long version, long clockMs, String author, @Nullable String principal, List<Effect> effects) {
-        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
-        return writeEffects(out, version, effects).toArray();
+        return writeEffects(head(clockMs, author, principal), version, effects).toArray();
+    }
+
+    /** The same for a commit that only gives a log these bounds. */
+    public static byte[] encode(
+            long version, long clockMs, String author, @Nullable String principal, Note note, PublishedTable before, LaneBounds after) {
+        ByteWriter out = head(clockMs, author, principal).number(before.id());
+        NoteCodec.write(out.number(version - before.changedAt()).number(1), note);
+        BoundsDelta.write(out.number(UNDO_BOUNDS), before.index(), after, before.bounds());
+        return out.toArray();
+    }
+
+    private static ByteWriter head(long clockMs, String author, @Nullable String principal) {
+        return Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
     }
 
     private static ByteWriter writeEffects(ByteWriter out, long version, List<Effect> effects) {

@@ -1,5 +1,9 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.tables.PublishedTable;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
@@ -32,7 +36,7 @@ import io.fedcat.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the changes of a commit in order to a draft, which becomes the next version only if all of them fit. */
+/** Applies the changes of a commit in order to a draft, which becomes the next version only if all of them fit. A lone publish to a log needs no draft. */
 public final class Committer {
     /** The parts of the state that a commit replaces, and its entry for the history. */
     @SuppressWarnings("ArrayRecordComponent") // It is passed on once, and never compared.
@@ -57,6 +61,19 @@ public final class Committer {
             Claims claims,
             Capacity capacity,
             RuleSet rules) {
+        if (commit.changes().size() == 1 && commit.changes().get(0) instanceof Publish publish) {
+            PublishedTable table = tables.findToPublish(publish.table(), publish.source(), version);
+            Source log = table == null ? null : table.log();
+            if (table != null && log != null && !Publishes.recordsIdentity(log, publish)) {
+                LaneBounds bounds = Publishes.toLog(claims, log, publish);
+                Note note = new Note.Published(publish.token(), Note.Stretch.of(log.name(), publish.ranges()));
+                return new Result(
+                        tables.published(table.with(bounds, version)),
+                        claims,
+                        VersionEntry.encode(version, clockMs, commit.author(), principal, note, table, bounds),
+                        List.of(table.name()));
+            }
+        }
         Draft draft = new Draft(version, id, tables, claims, capacity.definedBytesPerCommit(), rules);
         List<Change> changes = commit.changes();
         for (int i = 0; i < changes.size(); i++) {

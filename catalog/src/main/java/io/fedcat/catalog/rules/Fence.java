@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.model.table.TableName;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -13,15 +14,19 @@ final class Fence {
     private Fence() {}
 
     static Claim require(Claims claims, long token, Table table, Source source, ClaimKind kind) {
+        return require(claims, token, table.name(), source, kind);
+    }
+
+    static Claim require(Claims claims, long token, TableName table, Source source, ClaimKind kind) {
         Claim claim = claims.asGranted(token);
         if (claim.kind() != kind
-                || !claim.table().equals(table.name())
+                || !claim.table().equals(table)
                 || !claim.source().equals(source.name())) {
             // This table's readers see the refusal, and they may have no grant on another.
-            String place = claim.table().equals(table.name()) ? "'" + claim.source() + "'" : "another table";
+            String place = claim.table().equals(table) ? "'" + claim.source() + "'" : "another table";
             throw ErrorCode.CLAIM_MISMATCH.exception(
                     "expected a %s claim on '%s' of %s; found token %d, a %s claim on %s",
-                    kind, source.name(), table.name(), token, claim.kind(), place);
+                    kind, source.name(), table, token, claim.kind(), place);
         }
         return claim;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.model.table.TableName;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.RowLane;
@@ -35,40 +36,65 @@ final class Publishes {
         return new Note.Published(publish.token(), Note.Stretch.of(source.name(), publish.ranges()));
     }
 
+    /** The bounds that a publish gives a log, if it does not record its identity. That concerns nothing else of the table. */
+    static LaneBounds toLog(Claims claims, Source log, Publish publish) {
+        LaneBounds bounds = extended(claims, publish.table(), log, publish.token(), publish.ranges());
+        return publish.identity() != null || bounds.revision().size() > 0 ? identified(log.with(bounds), publish) : bounds;
+    }
+
     /** The table with the ends of some of the source's lanes raised. */
     static TableState extend(
             Claims claims, TableState before, Source source, long token, long schemaId, List<LaneRange> ranges) {
-        Table table = before.table();
+        LaneBounds bounds = extended(claims, before.name(), source, token, ranges);
         TableState state = before;
+        if (source.kind() == SourceKind.ROWS) {
+            for (LaneRange range : ranges) {
+                int lane = range.lane();
+                RowLane written = state.rowLane(source.name(), lane).written(range.from(), bounds.revisionOf(lane));
+                state = state.withRowLane(source.name(), lane, written);
+            }
+            SchemaFit.require(state, source, schemaId);
+        }
+        return state.with(source.with(bounds));
+    }
+
+    private static LaneBounds extended(Claims claims, TableName table, Source source, long token, List<LaneRange> ranges) {
         Continuity.requireWellFormed(source, ranges);
         Claim claim = Fence.require(claims, token, table, source, ClaimKind.WRITE);
         boolean rows = source.kind() == SourceKind.ROWS;
         LaneBounds bounds = source.lanes();
         LaneVector.Editor end = bounds.end().edit(bounds.count());
-        LaneVector.Editor revision = bounds.revision().edit(bounds.revision().size());
-        for (LaneRange range : ranges) {
+        LaneVector.Editor revision = rows ? bounds.revision().edit(bounds.revision().size()) : null;
+        for (int i = 0; i < ranges.size(); i++) {
+            LaneRange range = ranges.get(i);
             int lane = range.lane();
             Fence.requireLane(claim, lane);
             Continuity.requireAt(source, lane, "end", end.get(lane), range.from());
             end.set(lane, range.to());
-            if (rows) {
+            if (revision != null) {
                 Continuity.requireAt(source, lane, "revision", revision.get(lane), range.revision());
-                long next = LaneBounds.revisionAfter(range.revision(), token);
-                revision.set(lane, next);
-                RowLane written = state.rowLane(source.name(), lane).written(range.from(), next);
-                state = state.withRowLane(source.name(), lane, written);
+                revision.set(lane, LaneBounds.revisionAfter(range.revision(), token));
             }
         }
-        if (rows) {
-            SchemaFit.require(state, source, schemaId);
+        return new LaneBounds(bounds.start(), end.build(), revision == null ? bounds.revision() : revision.build(), bounds.identity());
+    }
+
+    private static TableState withIdentityAndEpochs(TableState state, Publish publish) {
+        Source log = state.table().source(publish.source());
+        Source after = log.with(identified(log, publish));
+        if (recordsIdentity(log, publish)) {
+            LogOverlap.requireNone(state, after);
+            LogOverlap.requireNothingToResume(state, after);
         }
-        return state.with(
-                source.with(new LaneBounds(bounds.start(), end.build(), revision.build(), bounds.identity())));
+        return state.with(after);
+    }
+
+    static boolean recordsIdentity(Source log, Publish publish) {
+        return log.lanes().identity() == null && publish.identity() != null;
     }
 
     /** Records what readers will compare the log with. A publish without an identity records nothing. */
-    private static TableState withIdentityAndEpochs(TableState state, Publish publish) {
-        Source log = state.table().source(publish.source());
+    private static LaneBounds identified(Source log, Publish publish) {
         Continuity.requireKind(log, SourceKind.LOG);
         LaneBounds bounds = log.lanes();
         String recorded = bounds.identity();
@@ -98,15 +124,7 @@ final class Publishes {
                 epochs.set(range.lane(), epoch);
             }
         }
-        Source after = log.with(new LaneBounds(
-                bounds.start(),
-                bounds.end(),
-                epochs == null ? bounds.revision() : epochs.build(),
-                recorded == null ? named : recorded));
-        if (recorded == null && named != null) {
-            LogOverlap.requireNone(state, after);
-            LogOverlap.requireNothingToResume(state, after);
-        }
-        return state.with(after);
+        return new LaneBounds(
+                bounds.start(), bounds.end(), epochs == null ? bounds.revision() : epochs.build(), recorded == null ? named : recorded);
     }
 }

@@ -1,10 +1,28 @@
 package io.fedcat.catalog.tables;
 
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 
-/** A table in either of the forms in which the heap keeps it. The form changes no answer, charge or history. */
-sealed interface KeptTable permits TableState, PackedTable {
+/** A table in any of the forms in which the heap keeps it. The form changes no answer, charge or history. */
+sealed interface KeptTable permits TableState, PackedTable, PublishedTable {
     TableState unpacked();
+
+    /** Without what only the rules need. */
+    Table table();
+
+    /** The same table as a {@link PackedTable} if it {@link #isPacked}, and otherwise as a {@link TableState}. */
+    default KeptTable whole() {
+        return this;
+    }
+
+    /** The table before the publishes that a {@link PublishedTable} keeps apart. */
+    default KeptTable beforePublishes() {
+        return this;
+    }
+
+    default boolean isPacked() {
+        return this instanceof PackedTable;
+    }
 
     TableName name();
 

@@ -64,8 +64,12 @@ record LiveTables(
             return new LiveTables(
                     byName.plus(name, PackedTable.ifSmall(after, level)), names.plus(name), users, sweptTo);
         }
-        KeptTable kept = byName.get(name) instanceof PackedTable packed ? packed.followedBy(after, level) : after;
+        KeptTable kept = get(name).beforePublishes() instanceof PackedTable packed ? packed.followedBy(after, level) : after;
         return new LiveTables(byName.plus(name, kept), names, users, sweptTo);
+    }
+
+    LiveTables with(PublishedTable table) {
+        return new LiveTables(byName.plus(table.name(), table), names, logUsers, sweptTo);
     }
 
     /** Looks at the next few tables, and packs those that have not changed since that version. */
@@ -75,9 +79,10 @@ record LiveTables(
         TableName name = null;
         for (int looked = 0, packed = 0; looked < MOST_LOOKED_AT && packed < MOST_PACKED && next.hasNext(); looked++) {
             name = next.next();
-            if (get(name) instanceof TableState state
-                    && state.changedAt() < version
-                    && PackedTable.ifSmall(state, level) instanceof PackedTable idle) {
+            KeptTable table = get(name);
+            if (!(table instanceof PackedTable)
+                    && table.changedAt() < version
+                    && PackedTable.ifSmall(table.unpacked(), level) instanceof PackedTable idle) {
                 swept = swept.plus(name, idle);
                 packed++;
             }

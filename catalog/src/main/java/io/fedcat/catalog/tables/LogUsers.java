@@ -30,9 +30,9 @@ record LogUsers(HashTrie<Integer, TreePSet<TableName>> byHash) {
     static LogUsers of(List<KeptTable> tables) {
         HashTrie.Editor<Integer, TreePSet<TableName>> byHash = NONE.byHash.edit();
         for (KeptTable table : tables) {
-            for (int hash : table instanceof PackedTable packed
+            for (int hash : table.beforePublishes() instanceof PackedTable packed
                     ? packed.logHashes()
-                    : hashesOf(table.unpacked().table())) {
+                    : hashesOf(table.table())) {
                 byHash.set(hash, orNone(byHash.get(hash)).plus(table.name()));
             }
         }

@@ -1,5 +1,11 @@
 package io.fedcat.catalog.tables;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.MarkChain;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -78,8 +84,44 @@ public final class PackedTable implements KeptTable {
         return TableState.read(new ByteReader(bytes).at(level), TableDelta.blank(name));
     }
 
-    /** Without what only the rules need. */
-    Table table() {
+    /** Where a log's bounds lie: so many bytes after the table's head, and so many before its end. */
+    record Gap(int before, int after) {}
+
+    /** The bounds begin with their number of lanes, so that is where a table without those lanes first differs. */
+    Gap boundsOf(Table table, Source log) {
+        ByteWriter other = new ByteWriter(tableLength + Long.SIZE);
+        TableDelta.write(other, TableDelta.blank(name), table.with(log.with(LaneBounds.NONE).with(log.mapping(), MarkChain.NONE)));
+        int first = Arrays.mismatch(bytes, 0, tableLength, other.array(), 0, other.size());
+        ByteReader in = new ByteReader(bytes, first, tableLength);
+        BrokenInvariant.unless(TableDelta.readBounds(in, LaneBounds.NONE).equals(log.lanes()), "a log's bounds", name);
+        return new Gap(first - headLength(), in.remaining());
+    }
+
+    /** This table with other ends in one log. It decodes nothing. */
+    PackedTable with(long version, Gap gap, LaneBounds bounds) {
+        ByteWriter out = new ByteWriter();
+        int head = out.number(new ByteReader(bytes).number()).number(id).number(version).number(schemaId).size();
+        TableDelta.writeBounds(out, LaneBounds.NONE, bounds);
+        int rest = tableLength - gap.after;
+        ByteBuffer joined = ByteBuffer.allocate(out.size() + gap.before + bytes.length - rest)
+                .put(out.array(), 0, head)
+                .put(bytes, headLength(), gap.before)
+                .put(out.array(), head, out.size() - head)
+                .put(bytes, rest, bytes.length - rest);
+        return new PackedTable(name, level, commits, logHashes, out.size() + gap.before + gap.after, joined.array());
+    }
+
+    /** The catalog's id, and the three numbers that this class keeps. */
+    private int headLength() {
+        ByteReader in = new ByteReader(bytes);
+        for (int i = 0; i < 4; i++) {
+            in.number();
+        }
+        return bytes.length - in.remaining();
+    }
+
+    @Override
+    public Table table() {
         return TableDelta.read(new ByteReader(bytes), TableDelta.blank(name));
     }
 
@@ -133,7 +175,8 @@ public final class PackedTable implements KeptTable {
     }
 
     /** Writes a table of any size so that it can be loaded without being decoded. */
-    static void store(ByteWriter out, KeptTable table) {
+    static void store(ByteWriter out, KeptTable kept) {
+        KeptTable table = kept.whole();
         PackedTable packed = table instanceof PackedTable ready && ready.level.equals(out.level())
                 ? ready
                 : of(table.unpacked(), out.level(), 0);

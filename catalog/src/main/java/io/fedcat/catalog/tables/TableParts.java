@@ -115,8 +115,7 @@ public final class TableParts {
         int[] left = {0};
         tables.live().byName().forEach((name, table) -> {
             left[0] += table.id() <= lastId ? 1 : 0;
-            int found = Arrays.binarySearch(versions, table.schemaId());
-            int layer = found < 0 ? -found - 1 : found;
+            int layer = layerOf(table, versions);
             if (layer == versions.length) {
                 defined.add(table);
             } else if (table.changedAt() > versions[layer]) {
@@ -124,6 +123,12 @@ public final class TableParts {
             }
         });
         return new Changes(left[0] == ids.length ? List.of() : idsMissingIn(tables), defined, updated);
+    }
+
+    /** The first that was written under the table's schema, or their number if none was. */
+    private static int layerOf(KeptTable table, long[] versions) {
+        int found = Arrays.binarySearch(versions, table.schemaId());
+        return found < 0 ? -found - 1 : found;
     }
 
     private List<Long> idsMissingIn(Tables tables) {
@@ -185,8 +190,9 @@ public final class TableParts {
         long defined = definedBytes + out.size() - start;
         out.item().number(changes.updated.size());
         ByteWriter scratch = new ByteWriter().at(out.level());
+        long[] versions = layers.stream().mapToLong(Layer::version).toArray();
         for (KeptTable table : changes.updated) {
-            TableUpdate.write(out.item(), table, scratch);
+            TableUpdate.write(out.item(), table, versions[layerOf(table, versions)], scratch);
             repeated += table.changedAt() <= lastSnapshotVersion ? scratch.size() : 0;
         }
         out.item().number(version).number(defined).number(repeated);

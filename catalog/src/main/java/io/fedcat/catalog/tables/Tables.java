@@ -76,12 +76,13 @@ public final class Tables {
     /** Likewise, without what only the rules need. */
     public @Nullable Table findTable(TableName name) {
         KeptTable found = live.byName().get(name);
-        return found == null ? null : tableOf(found);
+        return found == null ? null : found.table();
     }
 
-    /** Those of these that exist and are not packed. It is quicker than asking for each. */
+    /** Those of these that exist and are not packed, perhaps as of earlier publishes. It is quicker than asking for each. */
     public List<Table> unpackedAmong(List<TableName> names) {
         List<KeptTable> found = live.byName().getAll(names);
+        found.replaceAll(KeptTable::beforePublishes);
         List<Table> tables = new ArrayList<>(found.size());
         for (int i = 0; i < found.size(); i++) {
             if (found.get(i) instanceof TableState state) {
@@ -91,8 +92,37 @@ public final class Tables {
         return tables;
     }
 
+    /** Reads what publishes to these tables will, passes on those that they need whole, and gives a number without meaning. */
+    public long prefetchEnds(List<TableName> names, Consumer<TableName> whole) {
+        List<KeptTable> found = live.byName().getAll(names);
+        long sum = 0;
+        for (int i = 0; i < found.size(); i++) {
+            if (found.get(i) instanceof PublishedTable table) {
+                sum += table.end().size();
+            } else if (found.get(i) instanceof TableState state) {
+                whole.accept(state.name());
+            }
+        }
+        for (int i = 0; i < found.size(); i++) {
+            sum += found.get(i) instanceof PublishedTable table ? table.end().get(table.end().size() - 1) : 0;
+        }
+        return sum;
+    }
+
+    /** Null if a publish to that source, at that version, needs the whole table. */
+    public @Nullable PublishedTable findToPublish(TableName name, String source, long version) {
+        KeptTable found = live.byName().get(name);
+        return found == null ? null : PublishedTable.of(found, source, version);
+    }
+
+    /** A log's ends and revisions are charged nothing. */
+    public Tables published(PublishedTable table) {
+        return with(live.with(table));
+    }
+
     public @Nullable PackedTable findPacked(TableName name) {
-        return live.byName().get(name) instanceof PackedTable packed ? packed : null;
+        KeptTable found = live.byName().get(name);
+        return found != null && found.isPacked() ? (PackedTable) found.whole() : null;
     }
 
     /** It is 0 if no table has that name. */
@@ -105,7 +135,7 @@ public final class Tables {
     public void forEachChangedAfter(long version, Consumer<Table> visitor) {
         live.byName().forEach((name, table) -> {
             if (table.changedAt() > version) {
-                visitor.accept(tableOf(table));
+                visitor.accept(table.table());
             }
         });
     }
@@ -113,7 +143,7 @@ public final class Tables {
     public List<TableName> unpackedNames() {
         List<TableName> names = new ArrayList<>();
         live.byName().forEach((name, table) -> {
-            if (table instanceof TableState) {
+            if (!table.isPacked()) {
                 names.add(name);
             }
         });
@@ -123,12 +153,6 @@ public final class Tables {
     /** The names of the tables that have a log of this identity, and rarely of others. */
     public Set<TableName> perhapsWithLog(String identity) {
         return live.logUsers().perhapsOf(identity);
-    }
-
-    private static Table tableOf(KeptTable kept) {
-        return kept instanceof PackedTable packed
-                ? packed.table()
-                : kept.unpacked().table();
     }
 
     public TableState get(TableName name) {
@@ -298,7 +322,7 @@ public final class Tables {
     public void write(FrameWriter out) throws IOException {
         out.item().number(catalogId.bits()).number(lastId);
         out.items(live.names(), (item, name) -> {
-            KeptTable table = live.get(name);
+            KeptTable table = live.get(name).whole();
             if (table instanceof PackedTable packed) {
                 packed.write(item);
             } else {

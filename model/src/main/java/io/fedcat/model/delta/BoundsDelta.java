@@ -1,5 +1,6 @@
 package io.fedcat.model.delta;
 
+import io.fedcat.model.table.Bounds;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.Source;
@@ -31,6 +32,12 @@ public final class BoundsDelta {
                 TableDelta.writeBounds(out.number(i + 1), was.bounds(), is.bounds());
             }
         }
+        out.number(END);
+    }
+
+    /** The same for two tables that differ only in the source with this index. */
+    public static void write(ByteWriter out, int index, Bounds base, Bounds target) {
+        TableDelta.writeBounds(out.number(index + 1), base, target);
         out.number(END);
     }
 

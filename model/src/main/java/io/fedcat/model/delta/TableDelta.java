@@ -196,7 +196,7 @@ public final class TableDelta {
         return kind == SourceKind.FILES ? FileBounds.NONE : LaneBounds.NONE;
     }
 
-    static void writeBounds(ByteWriter out, Bounds base, Bounds target) {
+    public static void writeBounds(ByteWriter out, Bounds base, Bounds target) {
         if (target instanceof LaneBounds lanes) {
             LaneBounds old = (LaneBounds) base;
             VectorDelta.write(out, old.start(), lanes.start());
@@ -222,7 +222,7 @@ public final class TableDelta {
         }
     }
 
-    static Bounds readBounds(ByteReader in, Bounds base) {
+    public static Bounds readBounds(ByteReader in, Bounds base) {
         if (base instanceof LaneBounds old) {
             LaneVector start = VectorDelta.read(in, old.start());
             LaneVector end = VectorDelta.read(in, old.count() == 0 ? start : old.end());
