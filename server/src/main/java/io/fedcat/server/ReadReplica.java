@@ -41,7 +41,7 @@ final class ReadReplica {
         Subscription subscription = new Subscription(config, peers, nodeDirectory, machine);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), subscription, machine);
         ThisNode node = new ThisReplica(config, machine, subscription, nodeDirectory);
-        NodeMonitor watch = NodeMonitor.start(config, peers, node::status, machine);
+        NodeMonitor watch = NodeMonitor.start(config, peers, node::status, machine, () -> false);
         peers.listen(Map.of(MessageType.STATUS, watch.roll()::answer));
         HttpApi api = HttpApi.start(
                 config,

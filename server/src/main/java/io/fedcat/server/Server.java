@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
@@ -61,6 +62,9 @@ import org.slf4j.LoggerFactory;
 final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+    /** A voter with more entries than this to apply is catching up, and puts other work off. */
+    private static final int FAR_BEHIND_ENTRIES = 64;
+
     /** Kept reachable, or the collector would close it and release its lock. */
     @SuppressWarnings("unused")
     private final DataDirectory directory;
@@ -117,7 +121,8 @@ final class Server {
                         new Membership(configFile, raft, proposer, recovery, levels),
                         confirmedCatalog(peers, barrier),
                         callers));
-        NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine());
+        BooleanSupplier behind = () -> disk.position().index() - raft.machine().appliedIndex() > FAR_BEHIND_ENTRIES;
+        NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine(), behind);
         QueryRunner queries =
                 new LocalQueries(config.cluster(), () -> barrier.fresh().catalog(), watch.tables());
         RecentChanges changes = new RecentChanges(nodeDirectory::mayHaveReplicas);
@@ -163,7 +168,7 @@ final class Server {
                         config.member().name(),
                         voter));
         backups.ifPresent(AutomaticBackups::start);
-        ReplayWait.await(raft.machine(), loadedIndex);
+        ReplayWait.await(raft.machine(), loadedIndex, behind);
         HttpApi api = HttpApi.start(
                 config,
                 security,

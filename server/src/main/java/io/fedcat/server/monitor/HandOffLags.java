@@ -1,5 +1,8 @@
 package io.fedcat.server.monitor;
 
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.collectingAndThen;
@@ -47,13 +50,14 @@ public final class HandOffLags {
     private long lookedAtVersion;
 
     /** @param afterEach runs after each look, and shares its pacing */
-    void watch(Supplier<Catalog> catalog, Consumer<Catalog> afterEach) {
+    void watch(Supplier<Catalog> catalog, BiConsumer<Catalog, Pace> afterEach, BooleanSupplier behind) {
         keepLooking(
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)),
                 () -> {
-                    Catalog now = catalog.get();
-                    look(now);
-                    afterEach.accept(now);
+                    Pace pace = new Pace(behind);
+                    look(catalog.get(), pace);
+                    afterEach.accept(catalog.get(), pace);
+                    return pace.workedNanos();
                 },
                 0);
     }
@@ -80,10 +84,11 @@ public final class HandOffLags {
         return arrears.getOrDefault(kind, HandOffBacklog.NONE);
     }
 
-    private void look(Catalog catalog) {
+    private void look(Catalog catalog, Pace pace) {
         long nowMs = catalog.clock().clockMs();
         // A founder of a restored cluster may take over another's catalog, whose versions are not its own.
         catalog.forEachTableChangedAfter(catalog.tag().equals(lookedAtTag) ? lookedAtVersion : 0, table -> {
+            pace.step();
             Seen seen = see(table, tables.get(table.id()), nowMs);
             // The rows of a table with one source have nowhere to go. Most tables of a large catalog hold none that
             // wait.
@@ -102,12 +107,8 @@ public final class HandOffLags {
                 .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), HandOffBacklog::of)));
     }
 
-    private void keepLooking(ScheduledExecutorService thread, Runnable look, long lastWorkNanos) {
-        Runnable next = () -> {
-            long began = System.nanoTime();
-            look.run();
-            keepLooking(thread, look, System.nanoTime() - began);
-        };
+    private void keepLooking(ScheduledExecutorService thread, LongSupplier look, long lastWorkNanos) {
+        Runnable next = () -> keepLooking(thread, look, look.getAsLong());
         thread.schedule(
                 next,
                 Math.max(

@@ -114,10 +114,13 @@ public final class HealthBoard {
         return summary;
     }
 
-    void look(Catalog catalog) {
+    void look(Catalog catalog, Pace pace) {
         reports.values().removeIf(received -> !received.isFresh());
         HealthSummary next = new HealthSummary();
-        catalog.forEachTableChangedAfter(0, table -> next.add(judge(catalog, table)));
+        catalog.forEachTableChangedAfter(0, table -> {
+            pace.step();
+            next.add(judge(catalog, table));
+        });
         next.finish();
         summary = next;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.server.monitor;
 
+import java.util.function.BooleanSupplier;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.server.peer.Peers;
@@ -10,11 +11,11 @@ import java.util.function.Supplier;
 /** All that this node notices, for the console and the metrics. */
 public record NodeMonitor(StatusCollector roll, HandOffLags lags, HealthBoard health, Refusals refusals) {
     public static NodeMonitor start(
-            NodeConfig config, Peers peers, Supplier<NodeStatus> ownStatus, ReplicatedCatalog machine) {
+            NodeConfig config, Peers peers, Supplier<NodeStatus> ownStatus, ReplicatedCatalog machine, BooleanSupplier behind) {
         HandOffLags lags = new HandOffLags();
         HealthBoard health = new HealthBoard(lags);
         if (!config.replica()) {
-            lags.watch(machine::catalog, health::look);
+            lags.watch(machine::catalog, health::look, behind);
         }
         return new NodeMonitor(new StatusCollector(config, peers, ownStatus), lags, health, machine.refusals());
     }
