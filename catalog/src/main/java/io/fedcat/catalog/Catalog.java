@@ -10,7 +10,7 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
-import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
@@ -199,7 +199,7 @@ public final class Catalog implements CatalogView {
     }
 
     @Override
-    public @Nullable PackedTable findPacked(TableName name) {
+    public @Nullable PackedCut findPacked(TableName name) {
         return state.tables().findPacked(name);
     }
 

@@ -1,7 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
-import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.Clock;
@@ -36,7 +36,7 @@ public sealed interface CatalogView permits Catalog, CachedCatalog {
     Table find(TableName name);
 
     /** The table if it is kept as its bytes, from which a cut is quickest to serve, and otherwise null. */
-    default @Nullable PackedTable findPacked(TableName name) {
+    default @Nullable PackedCut findPacked(TableName name) {
         return null;
     }
 

@@ -21,7 +21,7 @@ import java.util.List;
  * memory, and is two objects to the collector in place of sixty. A snapshot, a backup and a cold cut only copy it. Whoever
  * needs more unpacks it, in a few microseconds, and keeps nothing, so reading gives the collector no work either.
  */
-public final class PackedTable implements KeptTable {
+public final class PackedTable implements KeptTable, PackedCut {
     private static final int MOST_BYTES = 4096;
 
     /** A table is packed again after so many commits, which most new tables get and then none for long. */
@@ -99,16 +99,18 @@ public final class PackedTable implements KeptTable {
 
     /** This table with other ends in one log. It decodes nothing. */
     PackedTable with(long version, Gap gap, LaneBounds bounds) {
-        ByteWriter out = new ByteWriter();
-        int head = out.number(new ByteReader(bytes).number()).number(id).number(version).number(schemaId).size();
-        TableDelta.writeBounds(out, LaneBounds.NONE, bounds);
-        int rest = tableLength - gap.after;
-        ByteBuffer joined = ByteBuffer.allocate(out.size() + gap.before + bytes.length - rest)
-                .put(out.array(), 0, head)
-                .put(bytes, headLength(), gap.before)
-                .put(out.array(), head, out.size() - head)
-                .put(bytes, rest, bytes.length - rest);
-        return new PackedTable(name, level, commits, logHashes, out.size() + gap.before + gap.after, joined.array());
+        ByteWriter out = new ByteWriter(bytes.length + Long.SIZE);
+        writeWith(out, version, gap, bounds);
+        int newLength = out.size();
+        out.raw(bytes, tableLength, bytes.length - tableLength);
+        return new PackedTable(name, level, commits, logHashes, newLength, out.toArray());
+    }
+
+    /** As {@link #writeWhole} of that table would. */
+    void writeWith(ByteWriter out, long version, Gap gap, LaneBounds bounds) {
+        out.number(new ByteReader(bytes).number()).number(id).number(version).number(schemaId);
+        TableDelta.writeBounds(out.raw(bytes, headLength(), gap.before), LaneBounds.NONE, bounds);
+        out.raw(bytes, tableLength - gap.after, gap.after);
     }
 
     /** The catalog's id, and the three numbers that this class keeps. */
@@ -149,18 +151,12 @@ public final class PackedTable implements KeptTable {
         return logHashes;
     }
 
-    /** Writes the table's part of a binary cut, for a client whose copy last changed at {@code held}. */
-    public void writeCut(long held, ByteWriter out) {
-        if (held == changedAt) {
-            CutPart.UNCHANGED.writeKind(out);
-        } else if (held < schemaId || held > changedAt) {
-            CutPart.WHOLE.writeKind(out).raw(bytes, tableLength);
-        } else {
-            Lineage.of(table()).forHolderOf(held).write(out);
-        }
+    @Override
+    public void writeWhole(ByteWriter out) {
+        out.raw(bytes, tableLength);
     }
 
-    /** At least the size of what {@link #writeCut} writes. */
+    @Override
     public int cutBytes() {
         return 1 + tableLength;
     }

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table whose last commits only published to one log: the table before them, and that log's bounds. Most commits are such. They read
- * and replace only this, so a packed table stays packed under them.
+ * and replace only this, so a packed table stays packed under them. Only then is it a {@link PackedCut}.
  */
-public final class PublishedTable implements KeptTable {
+public final class PublishedTable implements KeptTable, PackedCut {
     private static final List<Field> NO_FIELDS = PackedList.of(Field.PACKING, List.of());
 
     /** A packed table is unpacked once fewer commits than this lie between two of its own. */
     private static final long BUSY_WITHIN = 200_000;
+
+    /** Of its end and its revision, when encoded. */
+    private static final int MOST_BYTES_PER_LANE = 32;
 
     private final KeptTable base;
     private final TableName name;
@@ -112,6 +115,16 @@ public final class PublishedTable implements KeptTable {
         return base instanceof PackedTable packed
                 ? packed.with(changedAt, new PackedTable.Gap(bytesBefore, bytesAfter), bounds())
                 : unpacked();
+    }
+
+    @Override
+    public void writeWhole(ByteWriter out) {
+        ((PackedTable) base).writeWith(out, changedAt, new PackedTable.Gap(bytesBefore, bytesAfter), bounds());
+    }
+
+    @Override
+    public int cutBytes() {
+        return ((PackedTable) base).cutBytes() + MOST_BYTES_PER_LANE * (1 + end.size());
     }
 
     @Override

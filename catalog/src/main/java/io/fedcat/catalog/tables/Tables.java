@@ -120,9 +120,9 @@ public final class Tables {
         return with(live.with(table));
     }
 
-    public @Nullable PackedTable findPacked(TableName name) {
+    public @Nullable PackedCut findPacked(TableName name) {
         KeptTable found = live.byName().get(name);
-        return found != null && found.isPacked() ? (PackedTable) found.whole() : null;
+        return found != null && found.isPacked() ? (PackedCut) found : null;
     }
 
     /** It is 0 if no table has that name. */

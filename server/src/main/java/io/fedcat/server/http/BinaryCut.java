@@ -2,7 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
-import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
@@ -140,7 +140,7 @@ abstract class BinaryCut implements Read {
         long tableBytes = 0;
         for (int i = 0; i < wanted.size() && tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP; i++) {
             Wanted each = wanted.get(i);
-            PackedTable packed = fresh.findPacked(each.table());
+            PackedCut packed = fresh.findPacked(each.table());
             tableBytes += packed == null ? encoded.bytesFor(fresh.find(each.table()), each.held()) : packed.cutBytes();
         }
         return tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP;
@@ -150,7 +150,7 @@ abstract class BinaryCut implements Read {
         int start = out.size();
         writeHead(fresh, out);
         for (Wanted each : wanted) {
-            PackedTable packed = fresh.findPacked(each.table());
+            PackedCut packed = fresh.findPacked(each.table());
             if (packed == null) {
                 encoded.writeBinary(fresh.find(each.table()), each.held(), out, memory());
             } else {
