@@ -72,7 +72,7 @@ record LiveTables(
         return new LiveTables(byName.plus(table.name(), table), names, logUsers, sweptTo);
     }
 
-    /** Looks at the next few tables, and packs those that have not changed since that version. */
+    /** Looks at the next few tables, and packs those that have not changed since that version. It moves the others out of {@link Slabs}. */
     LiveTables packingIdle(long version, FormatLevel level) {
         HashTrie<TableName, KeptTable> swept = byName;
         Iterator<TableName> next = (sweptTo == null ? names : names.tailSet(sweptTo, false)).iterator();
@@ -85,6 +85,9 @@ record LiveTables(
                     && PackedTable.ifSmall(table.unpacked(), level) instanceof PackedTable idle) {
                 swept = swept.plus(name, idle);
                 packed++;
+            } else if (table.beforePublishes() instanceof PackedTable loaded && loaded.liesInSlab()) {
+                PackedTable own = loaded.inOwnArray();
+                swept = swept.plus(name, table instanceof PublishedTable published ? published.on(own) : own);
             }
         }
         return new LiveTables(swept, names, logUsers, next.hasNext() ? name : null);

@@ -35,14 +35,24 @@ public final class PackedTable implements KeptTable, PackedCut {
     private final int commits;
     private final List<Integer> logHashes;
 
-    /** The table, as its difference from a blank one, and then the rest of its {@link TableState}. */
+    /** From the offset on: the table, as its difference from a blank one, and then the rest of its {@link TableState}. */
     private final byte[] bytes;
 
+    private final int offset;
+    private final int length;
     private final int tableLength;
 
     private PackedTable(
             TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, byte[] bytes) {
-        ByteReader head = new ByteReader(bytes);
+        this(name, level, commits, logHashes, tableLength, new Slabs.Room(bytes, 0), bytes.length);
+    }
+
+    private PackedTable(
+            TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, Slabs.Room room, int length) {
+        this.bytes = room.array();
+        this.offset = room.offset();
+        this.length = length;
+        ByteReader head = reader();
         head.number();
         this.id = head.number();
         this.changedAt = head.number();
@@ -52,7 +62,6 @@ public final class PackedTable implements KeptTable, PackedCut {
         this.commits = commits;
         this.logHashes = logHashes;
         this.tableLength = tableLength;
-        this.bytes = bytes;
     }
 
     /** The form for a table that is new, or has been idle. */
@@ -81,7 +90,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public TableState unpacked() {
-        return TableState.read(new ByteReader(bytes).at(level), TableDelta.blank(name));
+        return TableState.read(reader().at(level), TableDelta.blank(name));
     }
 
     /** Where a log's bounds lie: so many bytes after the table's head, and so many before its end. */
@@ -91,40 +100,40 @@ public final class PackedTable implements KeptTable, PackedCut {
     Gap boundsOf(Table table, Source log) {
         ByteWriter other = new ByteWriter(tableLength + Long.SIZE);
         TableDelta.write(other, TableDelta.blank(name), table.with(log.with(LaneBounds.NONE).with(log.mapping(), MarkChain.NONE)));
-        int first = Arrays.mismatch(bytes, 0, tableLength, other.array(), 0, other.size());
-        ByteReader in = new ByteReader(bytes, first, tableLength);
+        int first = Arrays.mismatch(bytes, offset, offset + tableLength, other.array(), 0, other.size());
+        ByteReader in = new ByteReader(bytes, offset + first, offset + tableLength);
         BrokenInvariant.unless(TableDelta.readBounds(in, LaneBounds.NONE).equals(log.lanes()), "a log's bounds", name);
         return new Gap(first - headLength(), in.remaining());
     }
 
     /** This table with other ends in one log. It decodes nothing. */
     PackedTable with(long version, Gap gap, LaneBounds bounds) {
-        ByteWriter out = new ByteWriter(bytes.length + Long.SIZE);
+        ByteWriter out = new ByteWriter(length + Long.SIZE);
         writeWith(out, version, gap, bounds);
         int newLength = out.size();
-        out.raw(bytes, tableLength, bytes.length - tableLength);
+        out.raw(bytes, offset + tableLength, length - tableLength);
         return new PackedTable(name, level, commits, logHashes, newLength, out.toArray());
     }
 
     /** As {@link #writeWhole} of that table would. */
     void writeWith(ByteWriter out, long version, Gap gap, LaneBounds bounds) {
-        out.number(new ByteReader(bytes).number()).number(id).number(version).number(schemaId);
-        TableDelta.writeBounds(out.raw(bytes, headLength(), gap.before), LaneBounds.NONE, bounds);
-        out.raw(bytes, tableLength - gap.after, gap.after);
+        out.number(reader().number()).number(id).number(version).number(schemaId);
+        TableDelta.writeBounds(out.raw(bytes, offset + headLength(), gap.before), LaneBounds.NONE, bounds);
+        out.raw(bytes, offset + tableLength - gap.after, gap.after);
     }
 
     /** The catalog's id, and the three numbers that this class keeps. */
     private int headLength() {
-        ByteReader in = new ByteReader(bytes);
+        ByteReader in = reader();
         for (int i = 0; i < 4; i++) {
             in.number();
         }
-        return bytes.length - in.remaining();
+        return length - in.remaining();
     }
 
     @Override
     public Table table() {
-        return TableDelta.read(new ByteReader(bytes), TableDelta.blank(name));
+        return TableDelta.read(reader(), TableDelta.blank(name));
     }
 
     @Override
@@ -153,7 +162,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public void writeWhole(ByteWriter out) {
-        out.raw(bytes, tableLength);
+        out.raw(bytes, offset, tableLength);
     }
 
     @Override
@@ -164,7 +173,7 @@ public final class PackedTable implements KeptTable, PackedCut {
     /** As {@link TableState#write} does. */
     void write(ByteWriter out) {
         if (out.level().equals(level)) {
-            TableName.write(out, name).raw(bytes);
+            TableName.write(out, name).raw(bytes, offset, length);
         } else {
             unpacked().write(out);
         }
@@ -179,18 +188,31 @@ public final class PackedTable implements KeptTable, PackedCut {
         TableName.write(out, packed.name)
                 .list(packed.logHashes, (item, hash) -> item.signed(hash))
                 .number(packed.tableLength)
-                .bytes(packed.bytes)
+                .number(packed.length).raw(packed.bytes, packed.offset, packed.length)
                 .flag(table instanceof PackedTable || isSmall(table.unpacked()));
     }
 
-    static KeptTable load(ByteReader in) {
-        PackedTable packed = new PackedTable(
-                TableName.read(in),
-                in.level(),
-                0,
-                List.copyOf(in.list(item -> (int) item.signed())),
-                in.upTo(in.remaining()),
-                in.bytes());
+    static KeptTable load(ByteReader in, Slabs slabs) {
+        TableName name = TableName.read(in);
+        List<Integer> logHashes = List.copyOf(in.list(item -> (int) item.signed()));
+        int tableLength = in.upTo(in.remaining());
+        int length = in.upTo(in.remaining());
+        Slabs.Room room = length <= MOST_BYTES ? slabs.take(length) : new Slabs.Room(new byte[length], 0);
+        in.copyTo(room.array(), room.offset(), length);
+        PackedTable packed = new PackedTable(name, in.level(), 0, logHashes, tableLength, room, length);
         return in.flag() ? packed : packed.unpacked();
+    }
+
+    /** A slab stays while any of its tables does, so the sweep moves them out. */
+    boolean liesInSlab() {
+        return length < bytes.length;
+    }
+
+    PackedTable inOwnArray() {
+        return new PackedTable(name, level, commits, logHashes, tableLength, Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+
+    private ByteReader reader() {
+        return new ByteReader(bytes, offset, offset + length);
     }
 }

@@ -97,6 +97,10 @@ public final class PublishedTable implements KeptTable, PackedCut {
         return new PublishedTable(base, name, id, version, index, source, bytesBefore, bytesAfter, bounds);
     }
 
+    PublishedTable on(PackedTable equalBase) {
+        return new PublishedTable(equalBase, name, id, changedAt, index, source, bytesBefore, bytesAfter, bounds());
+    }
+
     @Override
     public TableState unpacked() {
         return base instanceof TableState state ? state.with(table()) : whole().unpacked();

@@ -207,7 +207,8 @@ public final class TableParts {
         List<Layer> named =
                 in.items(item -> new Layer(item.number(), item.number(), item.list(Part::read), new long[0]));
         Set<Long> gone = new HashSet<>(in.items(ByteReader::number));
-        List<KeptTable> defined = in.items(PackedTable::load);
+        Slabs slabs = new Slabs();
+        List<KeptTable> defined = in.items(item -> PackedTable.load(item, slabs));
         defined.forEach(table -> gone.add(table.id()));
         Map<Long, TableUpdate> updates = new HashMap<>();
         in.items(TableUpdate::read).forEach(update -> updates.put(update.id(), update));
@@ -219,8 +220,9 @@ public final class TableParts {
     private Loaded load(
             Tables others, Set<Long> gone, List<KeptTable> defined, Map<Long, TableUpdate> updates, PartReader files)
             throws IOException {
+        Slabs slabs = new Slabs();
         Iterator<List<KeptTable>> stored = files.read(parts(), item -> {
-                    KeptTable table = PackedTable.load(item);
+                    KeptTable table = PackedTable.load(item, slabs);
                     TableUpdate update = updates.get(table.id());
                     return update == null ? table : update.applyTo(table, files.level());
                 })

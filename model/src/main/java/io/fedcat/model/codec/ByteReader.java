@@ -126,6 +126,11 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, position - count, position);
     }
 
+    public void copyTo(byte[] target, int offset, int count) {
+        skip(count);
+        System.arraycopy(bytes, position - count, target, offset, count);
+    }
+
     public byte[] bytes() {
         int length = length();
         position += length;
