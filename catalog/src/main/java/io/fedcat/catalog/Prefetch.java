@@ -1,7 +1,7 @@
 package io.fedcat.catalog;
 
-import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.Fenced;
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.LaneVector;
@@ -33,7 +33,8 @@ final class Prefetch {
             if (command instanceof Command.Submit submit
                     && submit.request() instanceof Commit commit
                     && commit.changes().get(0) instanceof Fenced fenced) {
-                (fenced instanceof Publish ? published : others).add(commit.changes().get(0).table());
+                (fenced instanceof Publish ? published : others)
+                        .add(commit.changes().get(0).table());
                 tokens[count++] = fenced.token();
             }
         }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.error.BrokenInvariant;
-import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
@@ -219,7 +219,7 @@ class SnapshotLayoutTest {
 
         f.save(Fixture.create(name(1), 2));
         f.outwaitRetention();
-        PackedTable packed = requireNonNull(f.catalog.findPacked(Fixture.EVENTS));
+        PackedCut packed = requireNonNull(f.catalog.findPacked(Fixture.EVENTS));
         assertThat(f.table()).isEqualTo(busy);
         for (long held = 0; held <= f.catalog.version(); held++) {
             ByteWriter out = new ByteWriter();

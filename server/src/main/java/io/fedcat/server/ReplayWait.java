@@ -1,10 +1,10 @@
 package io.fedcat.server;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.server.state.ReplicatedCatalog;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a restarted voter's HTTP port closed while it replays its log. It could serve nobody yet, and thousands of clients
@@ -30,7 +30,9 @@ final class ReplayWait {
     static void await(ReplicatedCatalog machine, long loadedIndex, BooleanSupplier behind) {
         long beganNanos = System.nanoTime();
         long appliedAtFirst = machine.appliedIndex();
-        long inAllNanos = Math.min(LONGEST_NANOS, IN_ALL_NANOS + PER_TABLE_NANOS * machine.catalog().tableCount());
+        long inAllNanos = Math.min(
+                LONGEST_NANOS,
+                IN_ALL_NANOS + PER_TABLE_NANOS * machine.catalog().tableCount());
         while (machine.appliedIndex() < loadedIndex || behind.getAsBoolean()) {
             long limitNanos = machine.appliedIndex() > appliedAtFirst ? inAllNanos : FOR_A_LEADER_NANOS;
             if (System.nanoTime() - beganNanos >= limitNanos) {

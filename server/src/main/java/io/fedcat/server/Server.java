@@ -1,6 +1,5 @@
 package io.fedcat.server;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
@@ -53,6 +52,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

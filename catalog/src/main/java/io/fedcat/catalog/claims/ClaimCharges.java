@@ -1,10 +1,10 @@
 package io.fedcat.catalog.claims;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.model.claim.Claim;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** The memory that claims take, by the namespaces that they are on, and by the principals that hold them. */

@@ -1,8 +1,6 @@
 package io.fedcat.catalog.claims;
 
 import io.fedcat.catalog.budget.Shares;
-import io.fedcat.catalog.collections.HashTrie;
-import io.fedcat.catalog.collections.InOrder;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -23,13 +21,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePSet;
 
 /** The live claims. One that has ended is simply absent, and its token is never issued again, so it stays ended. */
 public final class Claims {
@@ -44,11 +39,7 @@ public final class Claims {
     private final long lastToken;
     private final ClaimCharges charges;
 
-    private Claims(
-            ClaimTree byToken, int size,
-            LaneIndex byLane,
-            long lastToken,
-            ClaimCharges charges) {
+    private Claims(ClaimTree byToken, int size, LaneIndex byLane, long lastToken, ClaimCharges charges) {
         this.byToken = byToken;
         this.size = size;
         this.byLane = byLane;
@@ -192,16 +183,18 @@ public final class Claims {
     }
 
     static Claim expiringAt(Claim old, long expiresAtMs) {
-        return old.expiresAtMs() == expiresAtMs ? old : new Claim(
-                old.token(),
-                old.table(),
-                old.source(),
-                old.kind(),
-                old.lanes(),
-                old.holder(),
-                old.ttlMs(),
-                expiresAtMs,
-                old.principal());
+        return old.expiresAtMs() == expiresAtMs
+                ? old
+                : new Claim(
+                        old.token(),
+                        old.table(),
+                        old.source(),
+                        old.kind(),
+                        old.lanes(),
+                        old.holder(),
+                        old.ttlMs(),
+                        expiresAtMs,
+                        old.principal());
     }
 
     public Claims release(long token) {
@@ -231,7 +224,11 @@ public final class Claims {
 
     private Claims plus(Claim claim) {
         return new Claims(
-                byToken.plus(claim), size + 1, byLane.plus(claim), Math.max(lastToken, claim.token()), charges.plus(claim));
+                byToken.plus(claim),
+                size + 1,
+                byLane.plus(claim),
+                Math.max(lastToken, claim.token()),
+                charges.plus(claim));
     }
 
     private Claims minus(Claim claim) {
@@ -258,7 +255,8 @@ public final class Claims {
 
     /** @param runner runs all the tasks in any order before it returns */
     static Claims of(List<Claim> claims, long lastToken, Consumer<List<Runnable>> runner) {
-        Task<ClaimTree> byToken = new Task<>(() -> ClaimTree.of(claims, repeated -> BrokenInvariant.unless(false, "each token once", repeated)));
+        Task<ClaimTree> byToken = new Task<>(
+                () -> ClaimTree.of(claims, repeated -> BrokenInvariant.unless(false, "each token once", repeated)));
         Task<LaneIndex> byLane = new Task<>(() -> LaneIndex.of(claims));
         Task<ClaimCharges> charges = new Task<>(() -> ClaimCharges.of(claims));
         runner.accept(List.of(byLane, byToken, charges));

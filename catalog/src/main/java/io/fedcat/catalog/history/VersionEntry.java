@@ -1,15 +1,15 @@
 package io.fedcat.catalog.history;
 
-import io.fedcat.catalog.tables.PublishedTable;
-import io.fedcat.model.table.LaneBounds;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.catalog.tables.PublishedTable;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.BoundsDelta;
 import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.report.History;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -63,7 +63,13 @@ public final class VersionEntry {
 
     /** The same for a commit that only gives a log these bounds. */
     public static byte[] encode(
-            long version, long clockMs, String author, @Nullable String principal, Note note, PublishedTable before, LaneBounds after) {
+            long version,
+            long clockMs,
+            String author,
+            @Nullable String principal,
+            Note note,
+            PublishedTable before,
+            LaneBounds after) {
         ByteWriter out = head(clockMs, author, principal).number(before.id());
         NoteCodec.write(out.number(version - before.changedAt()).number(1), note);
         BoundsDelta.write(out.number(UNDO_BOUNDS), before.index(), after, before.bounds());

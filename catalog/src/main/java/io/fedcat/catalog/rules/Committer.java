@@ -1,12 +1,10 @@
 package io.fedcat.catalog.rules;
 
-import io.fedcat.catalog.tables.PublishedTable;
-import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.table.Source;
-import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
+import io.fedcat.catalog.history.VersionEntry;
+import io.fedcat.catalog.tables.PublishedTable;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddLanes;
@@ -31,6 +29,8 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;

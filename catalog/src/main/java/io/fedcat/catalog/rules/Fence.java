@@ -1,6 +1,5 @@
 package io.fedcat.catalog.rules;
 
-import io.fedcat.model.table.TableName;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -8,6 +7,7 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 
 /** Rule 1: every claim that a change names must be live as the change applies. And rule 6, which follows from it. */
 final class Fence {

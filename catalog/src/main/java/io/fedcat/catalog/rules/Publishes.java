@@ -1,6 +1,5 @@
 package io.fedcat.catalog.rules;
 
-import io.fedcat.model.table.TableName;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.RowLane;
@@ -14,7 +13,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,9 @@ final class Publishes {
     /** The bounds that a publish gives a log, if it does not record its identity. That concerns nothing else of the table. */
     static LaneBounds toLog(Claims claims, Source log, Publish publish) {
         LaneBounds bounds = extended(claims, publish.table(), log, publish.token(), publish.ranges());
-        return publish.identity() != null || bounds.revision().size() > 0 ? identified(log.with(bounds), publish) : bounds;
+        return publish.identity() != null || bounds.revision().size() > 0
+                ? identified(log.with(bounds), publish)
+                : bounds;
     }
 
     /** The table with the ends of some of the source's lanes raised. */
@@ -58,13 +59,15 @@ final class Publishes {
         return state.with(source.with(bounds));
     }
 
-    private static LaneBounds extended(Claims claims, TableName table, Source source, long token, List<LaneRange> ranges) {
+    private static LaneBounds extended(
+            Claims claims, TableName table, Source source, long token, List<LaneRange> ranges) {
         Continuity.requireWellFormed(source, ranges);
         Claim claim = Fence.require(claims, token, table, source, ClaimKind.WRITE);
         boolean rows = source.kind() == SourceKind.ROWS;
         LaneBounds bounds = source.lanes();
         LaneVector.Editor end = bounds.end().edit(bounds.count());
-        LaneVector.Editor revision = rows ? bounds.revision().edit(bounds.revision().size()) : null;
+        LaneVector.Editor revision =
+                rows ? bounds.revision().edit(bounds.revision().size()) : null;
         for (int i = 0; i < ranges.size(); i++) {
             LaneRange range = ranges.get(i);
             int lane = range.lane();
@@ -76,7 +79,11 @@ final class Publishes {
                 revision.set(lane, LaneBounds.revisionAfter(range.revision(), token));
             }
         }
-        return new LaneBounds(bounds.start(), end.build(), revision == null ? bounds.revision() : revision.build(), bounds.identity());
+        return new LaneBounds(
+                bounds.start(),
+                end.build(),
+                revision == null ? bounds.revision() : revision.build(),
+                bounds.identity());
     }
 
     private static TableState withIdentityAndEpochs(TableState state, Publish publish) {
@@ -125,6 +132,9 @@ final class Publishes {
             }
         }
         return new LaneBounds(
-                bounds.start(), bounds.end(), epochs == null ? bounds.revision() : epochs.build(), recorded == null ? named : recorded);
+                bounds.start(),
+                bounds.end(),
+                epochs == null ? bounds.revision() : epochs.build(),
+                recorded == null ? named : recorded);
     }
 }

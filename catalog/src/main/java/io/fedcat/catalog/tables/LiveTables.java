@@ -64,7 +64,8 @@ record LiveTables(
             return new LiveTables(
                     byName.plus(name, PackedTable.ifSmall(after, level)), names.plus(name), users, sweptTo);
         }
-        KeptTable kept = get(name).beforePublishes() instanceof PackedTable packed ? packed.followedBy(after, level) : after;
+        KeptTable kept =
+                get(name).beforePublishes() instanceof PackedTable packed ? packed.followedBy(after, level) : after;
         return new LiveTables(byName.plus(name, kept), names, users, sweptTo);
     }
 

@@ -1,19 +1,17 @@
 package io.fedcat.catalog.tables;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.fedcat.model.table.Source;
-import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.table.MarkChain;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.delta.TableDelta;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -48,7 +46,13 @@ public final class PackedTable implements KeptTable, PackedCut {
     }
 
     private PackedTable(
-            TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, Slabs.Room room, int length) {
+            TableName name,
+            FormatLevel level,
+            int commits,
+            List<Integer> logHashes,
+            int tableLength,
+            Slabs.Room room,
+            int length) {
         this.bytes = room.array();
         this.offset = room.offset();
         this.length = length;
@@ -99,7 +103,10 @@ public final class PackedTable implements KeptTable, PackedCut {
     /** The bounds begin with their number of lanes, so that is where a table without those lanes first differs. */
     Gap boundsOf(Table table, Source log) {
         ByteWriter other = new ByteWriter(tableLength + Long.SIZE);
-        TableDelta.write(other, TableDelta.blank(name), table.with(log.with(LaneBounds.NONE).with(log.mapping(), MarkChain.NONE)));
+        TableDelta.write(
+                other,
+                TableDelta.blank(name),
+                table.with(log.with(LaneBounds.NONE).with(log.mapping(), MarkChain.NONE)));
         int first = Arrays.mismatch(bytes, offset, offset + tableLength, other.array(), 0, other.size());
         ByteReader in = new ByteReader(bytes, offset + first, offset + tableLength);
         BrokenInvariant.unless(TableDelta.readBounds(in, LaneBounds.NONE).equals(log.lanes()), "a log's bounds", name);
@@ -188,7 +195,8 @@ public final class PackedTable implements KeptTable, PackedCut {
         TableName.write(out, packed.name)
                 .list(packed.logHashes, (item, hash) -> item.signed(hash))
                 .number(packed.tableLength)
-                .number(packed.length).raw(packed.bytes, packed.offset, packed.length)
+                .number(packed.length)
+                .raw(packed.bytes, packed.offset, packed.length)
                 .flag(table instanceof PackedTable || isSmall(table.unpacked()));
     }
 
@@ -209,7 +217,8 @@ public final class PackedTable implements KeptTable, PackedCut {
     }
 
     PackedTable inOwnArray() {
-        return new PackedTable(name, level, commits, logHashes, tableLength, Arrays.copyOfRange(bytes, offset, offset + length));
+        return new PackedTable(
+                name, level, commits, logHashes, tableLength, Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
     private ByteReader reader() {

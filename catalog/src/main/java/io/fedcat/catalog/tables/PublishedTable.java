@@ -47,10 +47,18 @@ public final class PublishedTable implements KeptTable, PackedCut {
     private final @Nullable String identity;
 
     private PublishedTable(
-            KeptTable base, TableName name, long id, long changedAt, int index, String source, int bytesBefore, int bytesAfter, LaneBounds bounds) {
+            KeptTable base,
+            TableName name,
+            long id,
+            long changedAt,
+            int index,
+            String source,
+            int bytesBefore,
+            int bytesAfter,
+            LaneBounds bounds) {
         this.base = base;
         this.name = name;
- this.id = id;
+        this.id = id;
         this.changedAt = changedAt;
         this.index = index;
         this.source = source;
@@ -68,15 +76,28 @@ public final class PublishedTable implements KeptTable, PackedCut {
             if (!same.source.equals(source)) {
                 return null;
             }
-            return same.isPacked() && version - same.changedAt < BUSY_WITHIN ? of(same.unpacked(), source, version) : same;
+            return same.isPacked() && version - same.changedAt < BUSY_WITHIN
+                    ? of(same.unpacked(), source, version)
+                    : same;
         }
         Table table = kept.table();
         for (int index = 0; index < table.sources().size(); index++) {
             Source log = table.sources().get(index);
-            if (log.kind() == SourceKind.LOG && log.name().equals(source) && log.lanes().count() > 0) {
-                PackedTable.Gap gap = kept instanceof PackedTable packed ? packed.boundsOf(table, log) : new PackedTable.Gap(0, 0);
+            if (log.kind() == SourceKind.LOG
+                    && log.name().equals(source)
+                    && log.lanes().count() > 0) {
+                PackedTable.Gap gap =
+                        kept instanceof PackedTable packed ? packed.boundsOf(table, log) : new PackedTable.Gap(0, 0);
                 return new PublishedTable(
-                        kept, kept.name(), kept.id(), kept.changedAt(), index, log.name(), gap.before(), gap.after(), log.lanes());
+                        kept,
+                        kept.name(),
+                        kept.id(),
+                        kept.changedAt(),
+                        index,
+                        log.name(),
+                        gap.before(),
+                        gap.after(),
+                        log.lanes());
             }
         }
         return null;
@@ -184,7 +205,14 @@ public final class PublishedTable implements KeptTable, PackedCut {
         int after = in.upTo(Integer.MAX_VALUE);
         boolean packed = before > 0 && stored.isPacked();
         return new PublishedTable(
-                packed ? stored : stored.unpacked(), stored.name(), stored.id(), changedAt, index, source, packed ? before : 0, after,
+                packed ? stored : stored.unpacked(),
+                stored.name(),
+                stored.id(),
+                changedAt,
+                index,
+                source,
+                packed ? before : 0,
+                after,
                 (LaneBounds) TableDelta.readBounds(in, LaneBounds.NONE));
     }
 }

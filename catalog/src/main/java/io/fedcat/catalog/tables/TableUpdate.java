@@ -19,7 +19,8 @@ record TableUpdate(long id, long schemaId, int form, byte[] bytes) {
      */
     static void write(ByteWriter out, KeptTable table, long storedAt, ByteWriter scratch) {
         out.number(table.id()).number(table.schemaId());
-        if (table instanceof PublishedTable published && published.beforePublishes().changedAt() <= storedAt) {
+        if (table instanceof PublishedTable published
+                && published.beforePublishes().changedAt() <= storedAt) {
             published.write(scratch.clear());
             out.number(PUBLISHED);
         } else {

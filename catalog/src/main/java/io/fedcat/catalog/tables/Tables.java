@@ -104,7 +104,9 @@ public final class Tables {
             }
         }
         for (int i = 0; i < found.size(); i++) {
-            sum += found.get(i) instanceof PublishedTable table ? table.end().get(table.end().size() - 1) : 0;
+            sum += found.get(i) instanceof PublishedTable table
+                    ? table.end().get(table.end().size() - 1)
+                    : 0;
         }
         return sum;
     }

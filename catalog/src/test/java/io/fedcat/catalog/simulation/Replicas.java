@@ -8,7 +8,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Snapshots;
 import io.fedcat.catalog.Step;
 import io.fedcat.catalog.outcomes.Answer;
-import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.error.ErrorCode;
@@ -124,7 +124,7 @@ final class Replicas {
 
     /** A packed table is built anew for each who asks. */
     private static @Nullable Object keptIn(Catalog catalog, TableName name) {
-        PackedTable packed = catalog.findPacked(name);
+        PackedCut packed = catalog.findPacked(name);
         return packed == null ? catalog.find(name) : packed;
     }
 }

@@ -1,8 +1,8 @@
 package io.fedcat.model.delta;
 
-import io.fedcat.model.table.Bounds;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.List;
