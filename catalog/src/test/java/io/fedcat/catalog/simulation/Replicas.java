@@ -20,6 +20,7 @@ import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Two replicas that get the same commands. One is restored from its snapshot now and then, and must not differ. */
@@ -118,13 +119,14 @@ final class Replicas {
         assertThat(restored.tableCount()).isEqualTo(before.tableCount());
         for (TableList.Entry table : before.tables(null, null, Limits.PAGE_SIZE).tables()) {
             assertThat(keptIn(restored, table.name())).isSameAs(keptIn(before, table.name()));
+            assertThat(restored.find(table.name())).isEqualTo(before.find(table.name()));
             assertThat(restored.claims(table.name())).isEqualTo(before.claims(table.name()));
         }
     }
 
-    /** A packed table is built anew for each who asks. */
+    /** A packed table is built anew for each who asks, and one that was published to is, around its schema. */
     private static @Nullable Object keptIn(Catalog catalog, TableName name) {
         PackedCut packed = catalog.findPacked(name);
-        return packed == null ? catalog.find(name) : packed;
+        return packed == null ? Objects.requireNonNull(catalog.find(name)).schema() : packed;
     }
 }
