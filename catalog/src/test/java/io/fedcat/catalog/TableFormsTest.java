@@ -24,6 +24,7 @@ class TableFormsTest {
     void theyLoadAsTheyWereAndServeTheSameCuts() throws IOException {
         FleetWriters writers =
                 new FleetWriters(28_000, request -> f.submit(request).orThrow());
+        disk.write(f.catalog);
         for (int round = 0; round < 3; round++) {
             for (int i = 0; i < 20_000; i++) {
                 save(writers.next());
