@@ -20,7 +20,7 @@ class ReplayWaitTest {
     void aVoterWithoutALeaderSoonListens() {
         Instant began = Instant.now();
 
-        ReplayWait.await(machine, 10);
+        ReplayWait.await(machine, 10, () -> false);
 
         assertThat(Duration.between(began, Instant.now())).isBetween(Duration.ofMillis(490), Duration.ofMillis(1900));
     }
@@ -30,7 +30,7 @@ class ReplayWaitTest {
         applyNext();
         Instant began = Instant.now();
         CompletableFuture<Void> wait = CompletableFuture.runAsync(
-                () -> ReplayWait.await(machine, Long.MAX_VALUE), task -> new Thread(task).start());
+                () -> ReplayWait.await(machine, Long.MAX_VALUE, () -> false), task -> new Thread(task).start());
         while (!wait.isDone() && Instant.now().isBefore(began.plusSeconds(20))) {
             applyNext();
             Thread.sleep(10);
@@ -45,7 +45,7 @@ class ReplayWaitTest {
         applyNext();
         Instant began = Instant.now();
 
-        ReplayWait.await(machine, 1);
+        ReplayWait.await(machine, 1, () -> false);
 
         assertThat(Duration.between(began, Instant.now())).isLessThan(Duration.ofMillis(490));
     }
