@@ -20,6 +20,12 @@ See [cheaper commits](../decisions/cheaper-commits.md) and [packed tables](../de
 | Loading, by the clock | 12.6, of which 5.2 were pauses | 14.4 | 26 |
 | Loading, in all threads' processor time | 39 | 34 | |
 
+Through a real node of a645135f with the Estate's million, sharing four cores with its client and a build, once each: a start took 15.8 s, `fedcat table list` 24 s, and `backup create` 91 s for 1.7 GB.
+That command holds the backup in one array, and then decodes and checks every table. A page of tables or of their health, the troubled tables and the metrics took 9 to 46 ms.
+
+Reading the code found three more costs, all since removed. Engines listed every table in order to list the namespaces. A tenant's listing unpacked every table before asking whether it may be read.
+A pool listed all its tables once a second, and again for each 128 claims. No pool has been run on a million tables.
+
 ## Commits
 
 `FleetCost`, old and new side by side on those cores. `3e28f9b0` allows too few claims for more than 800,000 tables.
