@@ -81,6 +81,9 @@ public final class PublishedTable implements KeptTable, PackedCut {
                     : same;
         }
         Table table = kept.table();
+        if (table.keyed()) {
+            return null;
+        }
         for (int index = 0; index < table.sources().size(); index++) {
             Source log = table.sources().get(index);
             if (log.kind() == SourceKind.LOG
