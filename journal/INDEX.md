@@ -167,6 +167,7 @@
 | [The Fleet on many machines](runs/the-fleet-on-many-machines.md) | 2027-01-08 | past |  |
 | [The catalog at 147daedd, against 3e28f9b0](runs/the-catalog-at-147daedd.md) | 2027-01-08 | past |  |
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
+| [Why a lost leader stops a saturated catalog](runs/why-a-lost-leader-stops-a-saturated-catalog.md) | 2027-01-08 | open |  |
 
 ## Runs: queries
 
