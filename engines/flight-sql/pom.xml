@@ -24,6 +24,11 @@
       <artifactId>fedcat-engines-duckdb</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-statements</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!--
       Flight needs Protobuf 4, and the nodes' Raft library, which shares the command's class path, needs Protobuf 3. So Flight and
       Protobuf are copied into this module's jar, with Protobuf renamed. "Optional" keeps the originals from those who depend on it.

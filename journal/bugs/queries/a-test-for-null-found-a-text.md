@@ -12,6 +12,6 @@ Found by an independent test of other writers' files.
 **Fix.** A mended footer cannot help, since the bounds are in the pages, and finding such pages would mean reading them all. So `NullTests` hides an attached text column behind a volatile expression
 whenever the trial plan has a filter that could reach it, unless that is a comparison with a constant. DuckDB then filters after its reader.
 
-**Test.** `AttachedTableIT.aTestForNullFindsOnlyTheNullsBesideOneText`.
+**Test.** `AttachedTableIT.aTestForNullFindsOnlyTheNullsBesideOneText` and `anOrderWithNullsFirstFindsOnlyTheNullsBesideOneText`.
 
 **Cost.** Such a query skips no row group of an attached file by that column. It was not timed. A file that a query names itself, as in `FROM 'x.parquet'`, is still misread.

@@ -47,7 +47,7 @@ class ArchitectureTest {
             Map.entry("local", List.of("model", "catalog", "client", "server")),
             Map.entry("stores", List.of("model")),
             Map.entry("workers", List.of("model", "client", "stores", "engines")),
-            Map.entry("engines", List.of("model", "client", "stores")),
+            Map.entry("engines", List.of("model", "client", "stores", "statements", "workers")),
             Map.entry("statements", List.of("model", "client", "stores", "workers", "engines")),
             Map.entry("demo", List.of("model", "client", "local", "workers", "engines", "stores")),
             Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "statements", "stores")),
@@ -88,6 +88,15 @@ class ArchitectureTest {
     @Test
     void everyClassIsInAModuleThatHasArrows() {
         classes().should(be(inModules(modules().stream()))).check(CLASSES);
+    }
+
+    @Test
+    void amongTheEnginesOnlyTheSqlServerChangesRows() {
+        noClasses()
+                .that(inModules(Stream.of("engines")).and(not(inModules(Stream.of("engines.flight")))))
+                .should()
+                .dependOnClassesThat(inModules(Stream.of("statements", "workers")))
+                .check(CLASSES);
     }
 
     /** They look for rows with a scan of the table. */

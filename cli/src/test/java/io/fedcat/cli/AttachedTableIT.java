@@ -31,6 +31,7 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.Types;
@@ -166,15 +167,7 @@ class AttachedTableIT extends OnOneNode {
     void aTestForNullFindsOnlyTheNullsBesideOneText() throws IOException {
         theirs.updateSchema().addColumn("note", Types.StringType.get()).commit();
         assertThat(theirs.schema().findField("note").fieldId()).isEqualTo(3);
-        Path file = Files.copy(Path.of("src/test/resources/one-text-and-nulls.parquet"), home.resolve("notes.parquet"));
-        theirs.newAppend()
-                .appendFile(DataFiles.builder(theirs.spec())
-                        .withPath(file.toString())
-                        .withPartitionPath("port=Oslo")
-                        .withRecordCount(4)
-                        .withFileSizeInBytes(Files.size(file))
-                        .build())
-                .commit();
+        appendOneTextAndNulls("notes.parquet");
         run("schema add-column port.calls note string").text();
         attach("--replace --accept-other-rows --map note=note").text();
 
@@ -194,6 +187,36 @@ class AttachedTableIT extends OnOneNode {
         assertThat(run("sql --csv", "SELECT count(*) AS n FROM port.calls WHERE note = 'a'")
                         .text())
                 .isEqualTo("n\n2\n");
+    }
+
+    /** Once a limit has been filled with texts, DuckDB asks its reader for nulls and for texts beyond those. */
+    @Test
+    void anOrderWithNullsFirstFindsOnlyTheNullsBesideOneText() throws IOException {
+        theirs.updateSchema().addColumn("note", Types.StringType.get()).commit();
+        theirs.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        for (int copy = 0; copy < 5; copy++) {
+            appendOneTextAndNulls("notes-" + copy + ".parquet");
+        }
+        run("schema add-column port.calls note string").text();
+        attach("--replace --accept-other-rows --map note=note").text();
+
+        assertThat(run(
+                                "sql --csv --threads 1",
+                                "SELECT count(note) AS n FROM (SELECT note FROM port.calls ORDER BY note NULLS FIRST LIMIT 11)")
+                        .text())
+                .isEqualTo("n\n1\n");
+    }
+
+    private void appendOneTextAndNulls(String name) throws IOException {
+        Path file = Files.copy(Path.of("src/test/resources/one-text-and-nulls.parquet"), home.resolve(name));
+        theirs.newAppend()
+                .appendFile(DataFiles.builder(theirs.spec())
+                        .withPath(file.toString())
+                        .withPartitionPath("port=Oslo")
+                        .withRecordCount(4)
+                        .withFileSizeInBytes(Files.size(file))
+                        .build())
+                .commit();
     }
 
     private static void boundLastColumn(Path file, double least, double most) throws IOException {

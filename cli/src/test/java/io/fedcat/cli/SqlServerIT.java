@@ -212,6 +212,62 @@ class SqlServerIT {
     }
 
     @Test
+    void statementsChangeRowsUnderTheirCallersGrants() throws IOException, SQLException {
+        createWithFiles("dock.crates", "dock");
+        createWithFiles("dock.astray", "secret");
+        String secret = requireNonNull(cluster.addKey(read("ed", "dock")).get(Credentials.CREDENTIAL));
+        try (Connection jdbc = server.jdbc(secret);
+                Statement plain = jdbc.createStatement();
+                PreparedStatement insert = jdbc.prepareStatement("INSERT INTO dock.crates (note, id) VALUES (?, ?)");
+                PreparedStatement update = jdbc.prepareStatement(
+                        "UPDATE dock.crates SET note = ? /* ? */, id = ? WHERE id = ? AND note <> '?'")) {
+            assertThatThrownBy(() -> plain.executeUpdate("INSERT INTO dock.crates VALUES (0, 'refused')"))
+                    .hasMessageContaining("edit");
+            client.submit(ChangeAccess.addGrants(new Grant("ed", Privilege.EDIT, new Scope("dock"))))
+                    .join()
+                    .orThrow();
+
+            assertThat(plain.executeUpdate("INSERT INTO dock.crates VALUES (1, 'a'), (2, 'b')"))
+                    .isEqualTo(2);
+            assertThat(plain.execute("INSERT INTO dock.crates VALUES (3, 'c')")).isFalse();
+            insert.setString(1, "'); DELETE FROM dock.crates; -- $2 ?");
+            insert.setLong(2, 4);
+            insert.execute();
+            for (int id = 100; id < 200; id++) {
+                insert.setString(1, id % 2 == 0 ? null : "n" + id);
+                insert.setLong(2, id);
+                insert.addBatch();
+            }
+            insert.executeBatch();
+            update.setString(1, "it's");
+            update.setLong(2, 5);
+            update.setLong(3, 2);
+            update.executeUpdate();
+            update.addBatch();
+            assertThat(update.executeBatch()).containsExactly(0);
+            assertThat(plain.executeUpdate("DELETE FROM dock.crates WHERE note = 'n' || id"))
+                    .isEqualTo(50);
+            assertThat(plain.executeUpdate("DELETE FROM dock.crates WHERE note IS NULL"))
+                    .isEqualTo(50);
+
+            Map.of(
+                            "INSERT INTO dock.crates FROM secret.pay",
+                            "read",
+                            "INSERT INTO dock.crates SELECT 9, content FROM read_text('%s')"
+                                    .formatted(dir.resolve("pay.jsonl")),
+                            "not allowed",
+                            "INSERT INTO dock.astray VALUES (9, 'x')",
+                            "--locations",
+                            "INSERT INTO dock.crates VALUES (9, 'x'), (NULL, 'y')",
+                            "'id'")
+                    .forEach((sql, why) ->
+                            assertThatThrownBy(() -> plain.executeUpdate(sql)).hasMessageContaining(why));
+            assertThat(rows(jdbc, "FROM dock.crates ORDER BY id"))
+                    .containsExactly("1,a", "3,c", "4,'); DELETE FROM dock.crates; -- $2 ?", "5,it's");
+        }
+    }
+
+    @Test
     void parametersAreValuesAndNeverSql() throws SQLException {
         try (Connection jdbc = server.jdbc(analyst);
                 PreparedStatement query = jdbc.prepareStatement(
@@ -585,6 +641,16 @@ class SqlServerIT {
                 columns: [{name: id, type: long, key: true}, {name: note, type: string}]
                 sources: [{name: log, kind: log, location: "%s", lanes: 1}]
                 """.formatted(table, log));
+        run("table create -f", file).text();
+    }
+
+    private static void createWithFiles(String table, String namespaceOfStore) throws IOException {
+        Path file = Files.writeString(dir.resolve(table + ".yaml"), """
+                table: %s
+                columns: [{name: id, type: long, key: true}, {name: note, type: string}]
+                sources: [{name: files, kind: files, location: "%s"}]
+                """.formatted(
+                        table, dir.resolve("stores/" + namespaceOfStore + "/" + table)));
         run("table create -f", file).text();
     }
 

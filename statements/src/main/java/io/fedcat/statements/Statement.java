@@ -41,6 +41,9 @@ record Statement(
         boolean byName) {
     private static final Pattern HAS_A_VERB = Pattern.compile("(?i)\\b(UPDATE|DELETE|INSERT)\\b");
 
+    private static final Pattern MAY_READ = Pattern.compile("(?i)\\b(FROM|TABLE)\\b");
+    private static final Pattern PARAMETER = Pattern.compile("\\$\\d+");
+
     /** Whether it is one, however wrong its clauses may be. */
     static boolean is(String sql) {
         try {
@@ -68,7 +71,7 @@ record Statement(
 
     /** @throws QueryException if it is none, or has a clause that is not supported */
     static Statement parse(String sql) {
-        Words all = Words.of(sql);
+        Words all = Words.of(Words.numbered(sql));
         int end = all.find(";");
         if (all.from(end).tokens().stream().anyMatch(token -> !token.is(";"))) {
             throw new QueryException("expected one statement; found more");
@@ -210,6 +213,46 @@ record Statement(
                         alias,
                         others.isEmpty() ? "" : ", " + others,
                         where.isEmpty() ? "" : " WHERE (" + where + ")");
+    }
+
+    /** Whether it is an INSERT of VALUES that read no table. */
+    boolean insertsConstants() {
+        return kind == Statements.Kind.INSERT
+                && with.isEmpty()
+                && Words.of(others).startsWith("VALUES")
+                && !MAY_READ.matcher(others).find();
+    }
+
+    /** Casts each bare parameter among an INSERT's VALUES to its column's type, which DuckDB cannot infer in a query. */
+    Statement withTypedParameters(Schema schema) {
+        Words rows = Words.of(others);
+        if (kind != Statements.Kind.INSERT || byName || !rows.startsWith("VALUES")) {
+            return this;
+        }
+        List<Column> filled = columns.isEmpty()
+                ? schema.columns()
+                : columns.stream().map(schema::column).toList();
+        StringBuilder typed = new StringBuilder();
+        int copied = 0;
+        for (Words row : rows.from(1).items()) {
+            if (row.size() != 1 || !row.sql().startsWith("(")) {
+                return this;
+            }
+            int start = row.get(0).start() + 1;
+            List<Words> items =
+                    Words.of(others.substring(start, row.get(0).end() - 1)).items();
+            for (int i = 0; i < Math.min(items.size(), filled.size()); i++) {
+                String item = items.get(i).sql();
+                if (PARAMETER.matcher(item).matches()) {
+                    int end = start + items.get(i).get(0).start() + item.length();
+                    typed.append(others, copied, end)
+                            .append("::")
+                            .append(Sql.type(filled.get(i).type()));
+                    copied = end;
+                }
+            }
+        }
+        return new Statement(kind, with, table, alias, columns, values, typed + others.substring(copied), where, false);
     }
 
     /** The query of an INSERT as it was written. */

@@ -72,6 +72,19 @@ record Words(String text, List<Token> tokens) {
         return new Words(text, tokens);
     }
 
+    /** The text with $1, $2 and so on in the place of its question marks, which then keep their meaning if clauses change places. */
+    static String numbered(String text) {
+        StringBuilder numbered = new StringBuilder();
+        Matcher token = TOKEN.matcher(text);
+        int at = 0;
+        for (int number = 0; token.region(at, text.length()).lookingAt(); ) {
+            int end = token.group().equals("/*") ? endOfComment(text, at) : token.end();
+            numbered.append(token.group().equals("?") ? " $" + ++number + " " : text.substring(at, end));
+            at = end;
+        }
+        return numbered + text.substring(at);
+    }
+
     /** Comments nest. */
     private static int endOfComment(String text, int start) {
         Matcher mark = COMMENT_MARK.matcher(text).region(start, text.length());

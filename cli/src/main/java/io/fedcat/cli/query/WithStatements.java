@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs UPDATE, DELETE and INSERT in this process, since a SQL server only reads, and passes queries on. */
+/** Runs UPDATE, DELETE and INSERT in this process, which learns their versions, and passes queries on. */
 record WithStatements(Backend queries, Supplier<Statements> statements) implements Backend {
     @Override
     public Rows query(String sql, @Nullable Long version) {

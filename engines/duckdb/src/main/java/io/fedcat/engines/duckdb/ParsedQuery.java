@@ -113,7 +113,7 @@ record ParsedQuery(
                     parsed.path("error_type").asText().equals("parser")
                             ? parsed.path("error_message").asText()
                             : "expected a SELECT; found another statement, or a PIVOT without IN."
-                                    + " UPDATE, DELETE and INSERT run in 'fedcat sql', and not on a SQL server");
+                                    + " Send UPDATE, DELETE and INSERT to a SQL server as updates, as JDBC's executeUpdate does");
         }
         if (parsed.path("statements").size() != 1) {
             throw new QueryException(

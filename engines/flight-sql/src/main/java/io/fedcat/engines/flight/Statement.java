@@ -55,9 +55,7 @@ public record Statement(
         try {
             return JSON.readValue(handle.toByteArray(), Statement.class);
         } catch (IOException e) {
-            throw CallStatus.INVALID_ARGUMENT
-                    .withDescription("expected a ticket or a handle that this server made")
-                    .toRuntimeException();
+            throw forged();
         }
     }
 
@@ -77,6 +75,26 @@ public record Statement(
     /** @param filled the template with a constant for each placeholder */
     public Statement bound(String filled) {
         return new Statement("", template, filled, parameters == null ? columns : null, parameters, false, true);
+    }
+
+    /** An UPDATE, a DELETE or an INSERT keeps its constants in the place of its SQL. */
+    public Statement boundTo(List<String> constants) {
+        return bound(JSON.valueToTree(constants).toString());
+    }
+
+    /** Those that it was {@link #boundTo}, if any. */
+    public List<String> constants() {
+        try {
+            return sql.equals(template) ? List.of() : List.of(JSON.readValue(sql, String[].class));
+        } catch (IOException e) {
+            throw forged();
+        }
+    }
+
+    private static RuntimeException forged() {
+        return CallStatus.INVALID_ARGUMENT
+                .withDescription("expected a ticket or a handle that this server made")
+                .toRuntimeException();
     }
 
     /** A ticket for one run. */

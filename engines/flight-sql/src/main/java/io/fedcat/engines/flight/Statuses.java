@@ -3,6 +3,7 @@ package io.fedcat.engines.flight;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.turn.UnknownOutcomeException;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.ErrorFlightMetadata;
 import org.apache.arrow.flight.FlightRuntimeException;
@@ -41,6 +42,9 @@ public final class Statuses {
             return of(
                     CallStatus.INVALID_ARGUMENT,
                     "a value is out of Arrow's range; cast its column to varchar. " + failure.getMessage());
+        }
+        if (failure instanceof UnknownOutcomeException) {
+            return of(CallStatus.UNKNOWN, String.valueOf(failure.getMessage()));
         }
         if (failure instanceof StoreException) {
             return of(CallStatus.INTERNAL, String.valueOf(failure.getMessage()));

@@ -36,7 +36,7 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
                 .withFlightSqlServerVersion(
                         requireNonNullElse(MetadataProducer.class.getPackage().getImplementationVersion(), "0"))
                 .withFlightSqlServerArrowVersion("20.0.0")
-                .withFlightSqlServerReadOnly(true)
+                .withFlightSqlServerReadOnly(false)
                 .withFlightSqlServerSql(true)
                 .withFlightSqlServerSubstrait(false)
                 .withFlightSqlServerCancel(true)

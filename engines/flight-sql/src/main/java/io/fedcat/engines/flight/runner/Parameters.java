@@ -4,6 +4,7 @@ import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -44,22 +46,39 @@ final class Parameters {
 
     /** @param placeholders the types that DuckDB inferred, in order */
     static List<String> constantsIn(FlightStream values, List<String> placeholders, JavaClient client) {
-        List<String> constants = List.of();
-        long rows = 0;
+        List<List<String>> rows = rowsIn(values, placeholders, client, 1);
+        return rows.isEmpty() ? List.of() : rows.get(0);
+    }
+
+    /** The constants of each run of a batch. */
+    static List<List<String>> rowsIn(FlightStream values, List<String> placeholders, JavaClient client, int most) {
+        List<List<String>> rows = new ArrayList<>();
         while (values.next()) {
-            rows += values.getRoot().getRowCount();
-            if (rows > 1) {
-                throw Statuses.of(CallStatus.INVALID_ARGUMENT, "expected one row of parameters; found more");
+            if (values.getRoot().getRowCount() > most - rows.size()) {
+                throw Statuses.of(
+                        CallStatus.INVALID_ARGUMENT,
+                        "expected %s of parameters; found more"
+                                .formatted(most == 1 ? "one row" : "at most " + most + " rows"));
             }
             if (values.getRoot().getRowCount() == 1) {
-                List<FieldVector> vectors = values.getRoot().getFieldVectors();
-                constants = IntStream.range(0, vectors.size())
-                        .mapToObj(at -> Constants.of(
-                                vectors.get(at), at < placeholders.size() ? placeholders.get(at) : "", client))
-                        .toList();
+                rows.add(constantsOf(values.getRoot(), placeholders, client));
+                continue;
+            }
+            for (int row = 0; row < values.getRoot().getRowCount(); row++) {
+                try (VectorSchemaRoot one = values.getRoot().slice(row, 1)) {
+                    rows.add(constantsOf(one, placeholders, client));
+                }
             }
         }
-        return constants;
+        return rows;
+    }
+
+    private static List<String> constantsOf(VectorSchemaRoot row, List<String> placeholders, JavaClient client) {
+        List<FieldVector> vectors = row.getFieldVectors();
+        return IntStream.range(0, vectors.size())
+                .mapToObj(at ->
+                        Constants.of(vectors.get(at), at < placeholders.size() ? placeholders.get(at) : "", client))
+                .toList();
     }
 
     static boolean isCast(Field announced) {

@@ -2,6 +2,7 @@ package io.fedcat.engines.flight.runner;
 
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.Prefetcher;
+import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.duckdb.SqlEngine;
@@ -11,7 +12,9 @@ import io.fedcat.engines.flight.arrow.ArrowBatches;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
-import io.fedcat.stores.AllowedLocations;
+import io.fedcat.statements.Statements;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -34,19 +37,14 @@ final class Queries {
     private final SqlEngine inACrowd;
     private final Prefetcher prefetcher;
     private final BufferAllocator memory;
-    private final AllowedLocations locations;
+    private final Stores stores;
 
-    Queries(
-            SqlEngine alone,
-            SqlEngine inACrowd,
-            Prefetcher prefetcher,
-            BufferAllocator memory,
-            AllowedLocations locations) {
+    Queries(SqlEngine alone, SqlEngine inACrowd, Prefetcher prefetcher, BufferAllocator memory, Stores stores) {
         this.alone = alone;
         this.inACrowd = inACrowd;
         this.prefetcher = prefetcher;
         this.memory = memory;
-        this.locations = locations;
+        this.stores = stores;
     }
 
     private SqlEngine engineOf(Caller caller) {
@@ -59,13 +57,27 @@ final class Queries {
         return names -> {
             HeldCut held = cuts.take(names);
             try {
-                names.forEach(name -> locations.admit(held.cut().table(name)));
+                names.forEach(name -> stores.allowedLocations().admit(held.cut().table(name)));
                 return held;
             } catch (RuntimeException e) {
                 held.close();
                 throw e;
             }
         };
+    }
+
+    /** What changes rows for this caller, within the same sandbox and locations as its queries. */
+    Statements statementsOf(Caller caller, String sql) {
+        requireShort(sql);
+        if (caller.version() != null) {
+            throw new QueryException(
+                    "expected a statement to change the newest version; found version " + caller.version());
+        }
+        return new Statements(
+                cutsOf(caller),
+                engineOf(caller),
+                table -> WorkerContext.of(caller.catalog(), stores, table, "sql-server")
+                        .withListener(event -> {}));
     }
 
     Description describe(Caller caller, String sql) {
@@ -151,11 +163,15 @@ final class Queries {
     }
 
     private static String textOf(Caller caller, String sql) {
+        requireShort(sql);
+        return ShowTables.expand(sql, caller::catalog, caller.version());
+    }
+
+    private static void requireShort(String sql) {
         if (sql.length() > MAX_SQL_CHARACTERS) {
             throw Statuses.of(
                     CallStatus.INVALID_ARGUMENT,
                     "expected a query of at most %d characters; found %d".formatted(MAX_SQL_CHARACTERS, sql.length()));
         }
-        return ShowTables.expand(sql, caller::catalog, caller.version());
     }
 }

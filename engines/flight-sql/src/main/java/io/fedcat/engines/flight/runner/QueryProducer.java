@@ -2,17 +2,22 @@ package io.fedcat.engines.flight.runner;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.statements.Statements;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
 import org.apache.arrow.flight.FlightInfo;
+import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.flight.Result;
@@ -21,15 +26,20 @@ import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.DoPutPreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
 import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Flight SQL's calls about queries. Describing a query reads no row. Its rows, and their one cut, are taken by DoGet. */
+/** Flight SQL's calls about queries and statements. Describing a query reads no row. Its rows, and their one cut, are taken by DoGet. */
 final class QueryProducer extends MetadataProducer {
+    private static final int MAX_RUNS = 10_000;
+
     private final Queries queries;
     private final BufferAllocator memory;
 
@@ -62,7 +72,7 @@ final class QueryProducer extends MetadataProducer {
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
         String sql = request.getQuery();
-        Description description = describe(call, sql);
+        Description description = Statements.isStatement(sql) ? describeUpdate(call, sql) : describe(call, sql);
         Statement statement = Statement.prepared(sql, description);
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(statement.handle())
@@ -87,24 +97,100 @@ final class QueryProducer extends MetadataProducer {
             List<String> types = prepared.parameters() == null
                     ? List.of()
                     : prepared.parameters().types();
-            String sql = translating(() -> queries.withParameters(
-                    caller, prepared.template(), Parameters.constantsIn(values, types, caller.client())));
-            byte[] reply = DoPutPreparedStatementResult.newBuilder()
-                    .setPreparedStatementHandle(prepared.bound(sql).handle())
-                    .build()
-                    .toByteArray();
-            try (ArrowBuf buffer = memory.buffer(reply.length)) {
-                buffer.writeBytes(reply);
-                client.onNext(PutResult.metadata(buffer));
-            }
-            client.onCompleted();
+            Statement bound = translating(() -> {
+                List<String> constants = Parameters.constantsIn(values, types, caller.client());
+                return Statements.isStatement(prepared.template())
+                        ? prepared.boundTo(constants)
+                        : prepared.bound(queries.withParameters(caller, prepared.template(), constants));
+            });
+            answer(
+                    client,
+                    DoPutPreparedStatementResult.newBuilder()
+                            .setPreparedStatementHandle(bound.handle())
+                            .build());
         };
+    }
+
+    /** DoGet never changes rows. Clients may repeat it, and so does a runner's rehearsal. */
+    @Override
+    public Runnable acceptPutStatement(
+            CommandStatementUpdate update, CallContext call, FlightStream values, StreamListener<PutResult> client) {
+        return () -> answer(client, update(call, update.getQuery(), List.of(List.of())));
+    }
+
+    @Override
+    public Runnable acceptPutPreparedStatementUpdate(
+            CommandPreparedStatementUpdate update,
+            CallContext call,
+            FlightStream values,
+            StreamListener<PutResult> client) {
+        return () -> {
+            Statement prepared = Statement.of(update.getPreparedStatementHandle());
+            Statement.Placeholders placeholders = prepared.parameters();
+            List<List<String>> runs = placeholders == null
+                    ? List.of(List.of())
+                    : translating(() -> Parameters.rowsIn(
+                            values, placeholders.types(), Caller.of(call).client(), MAX_RUNS));
+            answer(client, update(call, prepared, runs));
+        };
+    }
+
+    private DoPutUpdateResult update(CallContext call, Statement prepared, List<List<String>> runs) {
+        Statement.Placeholders placeholders = prepared.parameters();
+        if (placeholders != null) {
+            if (runs.isEmpty() || runs.get(0).size() != placeholders.types().size()) {
+                throw Statuses.of(CallStatus.INVALID_ARGUMENT, "expected one value for each placeholder");
+            }
+            if (!describeUpdate(call, prepared.template()).parameterTypes().equals(placeholders.types())) {
+                throw Statuses.of(
+                        CallStatus.INVALID_ARGUMENT,
+                        "a table's schema has changed this statement's parameters since it was prepared. Prepare it again");
+            }
+        }
+        return update(call, prepared.template(), runs);
+    }
+
+    private DoPutUpdateResult update(CallContext call, String sql, List<List<String>> runs) {
+        AtomicInteger saved = new AtomicInteger();
+        long rows;
+        try {
+            rows = translating(() -> queries.statementsOf(Caller.of(call), sql).executeBatch(sql, runs, saved::set));
+        } catch (FlightRuntimeException e) {
+            throw saved.get() == 0
+                    ? e
+                    : Statuses.of(
+                            e.status(),
+                            "the first %s of the batch's %s statements were saved, and the next failed: %s"
+                                    .formatted(saved, runs.size(), e.status().description()));
+        }
+        return DoPutUpdateResult.newBuilder().setRecordCount(rows).build();
+    }
+
+    private void answer(StreamListener<PutResult> client, Message result) {
+        byte[] reply = result.toByteArray();
+        try (ArrowBuf buffer = memory.buffer(reply.length)) {
+            buffer.writeBytes(reply);
+            client.onNext(PutResult.metadata(buffer));
+        }
+        client.onCompleted();
+    }
+
+    /** Drivers know a statement from a query by its lack of columns. */
+    private Description describeUpdate(CallContext call, String sql) {
+        Description found =
+                translating(() -> queries.statementsOf(Caller.of(call), sql).describe(sql));
+        return new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape());
     }
 
     @Override
     public FlightInfo getFlightInfoPreparedStatement(
             CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
         Statement statement = Statement.of(query.getPreparedStatementHandle());
+        // JDBC 18 runs every PreparedStatement as a query, unless it is a batch.
+        if (Statements.isStatement(statement.template())) {
+            update(call, statement, List.of(statement.constants()));
+            return new FlightInfo(new Schema(List.of()), descriptor, List.of(), -1, -1);
+        }
         List<ResultColumn> columns = columnsOf(statement, call);
         return infoOf(preparedSchema(columns, call), statement.ticket(columns, timesAsText(call)), descriptor);
     }

@@ -135,7 +135,7 @@ public final class RunnerMain {
                         new SqlEngine(stores, setup.inACrowd(), sandbox),
                         new Prefetcher(stores),
                         results,
-                        stores.allowedLocations()),
+                        stores),
                 results,
                 Duration.ofMillis(setup.queryTimeoutMs()));
         return ServerInterceptors.intercept(

@@ -49,9 +49,11 @@ final class RawMessages {
         return field(request, 1);
     }
 
-    /** Whether the first message of a DoPut names, in its descriptor's command, a prepared query. */
+    /** Whether the first message of a DoPut names, in its descriptor's command, a prepared query or statement. */
     static boolean bindsParameters(byte[] first) {
-        return field(first, 1, 2, 1).toStringUtf8().endsWith(".CommandPreparedStatementQuery");
+        String command = field(first, 1, 2, 1).toStringUtf8();
+        return command.endsWith(".CommandPreparedStatementQuery")
+                || command.endsWith(".CommandPreparedStatementUpdate");
     }
 
     /** The ticket of the one endpoint of the FlightInfo in a cancellation. The older action wraps its request in an Any. */
