@@ -33,6 +33,8 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Pace;
+import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
@@ -40,6 +42,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -174,6 +178,25 @@ class SegmentsIT extends OnOneTable {
         assertThat(shipments.positionsIn(LOG)).isZero();
         shipments.assertExact();
         shipments.collect();
+    }
+
+    @Test
+    void aPoolsEarlyFirstHandOffCutsThroughNoFile() {
+        Table table = shipments.table();
+        shipments
+                .stores()
+                .log(table, table.source(LOG))
+                .append(0, List.of(Json.write(shipments.expectNew(1).get(0))));
+        Instant between = Instant.now().plusMillis(5);
+        eventually(() -> Instant.now().isAfter(between.plusMillis(5)));
+        publish(100);
+        Route route = route(LOG, FILES).leaving(Duration.ZERO).every(Duration.ofHours(1));
+
+        new Mover(context(Segmenting.ALWAYS), route, InstantSource.fixed(between), new Pace(route, Duration.ZERO))
+                .drain();
+
+        assertThat(shipments.positionsIn(LOG)).isEqualTo(101);
+        assertThat(coverOfANewReader().pieces()).singleElement().matches(Cover.Piece::whole);
     }
 
     @Test

@@ -27,26 +27,29 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
     /**
      * @param old the ranges that may move
      * @param movable as {@link TableCache#movable} gives them
+     * @param mayWait whether old rows may stay with the young ones in their file. Otherwise a hand-off may cut through it, and the renderer
+     *     and each front then decode and write the rest of it again, which takes seconds.
      */
-    static CachedPlan of(List<LaneRange> old, List<Cover.Piece> movable) {
+    static CachedPlan of(List<LaneRange> old, List<Cover.Piece> movable, boolean mayWait) {
         Map<Integer, LaneRange> oldByLane = old.stream().collect(Collectors.toMap(LaneRange::lane, range -> range));
         Map<Integer, Long> reached = old.stream().collect(Collectors.toMap(LaneRange::lane, LaneRange::from));
         Map<Integer, Long> firstCached = new HashMap<>();
         List<CachedFile> files = new ArrayList<>();
         long bytes = 0;
         for (Cover.Piece piece : movable) {
-            if (!piece.ranges().stream().allMatch(range -> isWithin(range, oldByLane.get(range.lane())))) {
+            boolean isOld = piece.ranges().stream().allMatch(range -> isWithin(range, oldByLane.get(range.lane())));
+            if (!isOld && !mayWait) {
                 continue;
             }
             piece.ranges().forEach(range -> firstCached.merge(range.lane(), range.from(), Math::min));
-            if (bytes < MOST_BYTES && files.size() < MOST_FILES && extend(reached, piece.ranges())) {
+            if (isOld && bytes < MOST_BYTES && files.size() < MOST_FILES && extend(reached, piece.ranges())) {
                 files.add(piece.file());
                 bytes += piece.file().bytes();
             }
         }
         List<LaneRange> ranges = upTo(old, files.isEmpty() ? firstCached : reached);
         // Files that each begin before the other in some lane never come first.
-        return new CachedPlan(List.copyOf(files), ranges.isEmpty() ? old : ranges);
+        return new CachedPlan(List.copyOf(files), ranges.isEmpty() && !mayWait ? old : ranges);
     }
 
     long rows() {

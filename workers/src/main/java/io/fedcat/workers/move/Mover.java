@@ -67,7 +67,7 @@ public final class Mover extends Worker {
         this(context, route, clock, null);
     }
 
-    private Mover(WorkerContext context, Route route, InstantSource clock, @Nullable Pace pace) {
+    public Mover(WorkerContext context, Route route, InstantSource clock, @Nullable Pace pace) {
         super(context, pauseFor(route));
         this.catalog = new TableClient(context);
         this.route = route;
@@ -166,7 +166,10 @@ public final class Mover extends Worker {
         List<Cover.Piece> files = movable.in(table);
         return files.isEmpty()
                 ? Optional.empty()
-                : Optional.of(CachedPlan.of(schedule.old(table, allLanes(table)), files))
+                : Optional.of(CachedPlan.of(
+                                schedule.old(table, allLanes(table)),
+                                files,
+                                !schedule.isOverdue(table, allLanes(table))))
                         .filter(plan -> !plan.files().isEmpty() || positions(plan.ranges()) <= target.mostPositions());
     }
 
@@ -252,6 +255,9 @@ public final class Mover extends Worker {
 
     private Optional<Problem> handOff(Turn turn, Table table, CachedPlan plan, IntoFiles target) {
         schedule.noteMoved(table);
+        if (plan.ranges().isEmpty()) {
+            return Optional.empty();
+        }
         if (plan.files().isEmpty()) {
             return handOff(turn, table, plan.ranges(), target);
         }

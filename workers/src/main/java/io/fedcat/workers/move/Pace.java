@@ -24,8 +24,15 @@ public final class Pace {
     private volatile long idleUntilNanos = System.nanoTime();
 
     public Pace(Route route) {
+        this(
+                route,
+                Duration.ofMillis(
+                        ThreadLocalRandom.current().nextLong(route.every().toMillis() + 1)));
+    }
+
+    public Pace(Route route, Duration firstInterval) {
         this.every = route.every();
-        this.firstInterval = Duration.ofMillis(ThreadLocalRandom.current().nextLong(every.toMillis() + 1));
+        this.firstInterval = firstInterval;
     }
 
     Duration intervalOf(LaneSet block) {

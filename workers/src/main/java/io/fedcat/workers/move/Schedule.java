@@ -73,6 +73,16 @@ final class Schedule {
                 .toList();
     }
 
+    /** Whether they are due by a whole interval, and not only by the shorter first one of a {@link Pace}. */
+    boolean isOverdue(Table table, LaneSet lanes) {
+        return pace == null
+                || !before(
+                                table,
+                                lanes.stream(),
+                                clock.instant().minus(route.leave()).minus(route.every()))
+                        .isEmpty();
+    }
+
     /** The ranges of some lanes that are old enough to move. */
     List<LaneRange> old(Table table, LaneSet lanes) {
         return before(table, lanes.stream(), clock.instant().minus(route.leave()));

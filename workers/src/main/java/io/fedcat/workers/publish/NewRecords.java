@@ -37,7 +37,7 @@ record NewRecords(
     /** One fetch takes so much. A backlog is fetched by several at once, each for some of the lanes. */
     private static final long BYTES_PER_FETCH = 32 << 20;
 
-    static final int MOST_FETCHES = 4;
+    static final int MOST_FETCHES = 8;
 
     /** Columns take more room than Avro does. */
     static final int MOST_GROWTH = 4;

@@ -54,7 +54,7 @@ final class Publishing implements AutoCloseable {
     private static final long MOST_DECODED = 16_000_000;
 
     /** Fewer are not worth a fetch of their own. */
-    private static final long POSITIONS_PER_FETCH = 16_384;
+    private static final long POSITIONS_PER_FETCH = 32_768;
 
     enum Result {
         PUBLISHED,

@@ -32,6 +32,9 @@ import org.apache.iceberg.Schema;
 
 /** Looks up the files of a cut in all its stores, checks some of them, and writes those that are missing. It serves one table. */
 final class ContentsFinder {
+    private static final System.Logger LOG = System.getLogger(ContentsFinder.class.getName());
+    private static final Duration SLOW = Duration.ofSeconds(1);
+
     private final Stores stores;
     private final boolean forPolars;
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
@@ -72,6 +75,7 @@ final class ContentsFinder {
         }
         Map<String, String> copies = new HashMap<>();
         manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
+        Duration forFileStores = Duration.ofNanos(System.nanoTime() - began);
         Cover cover = stores.cache(table).completeButForMisfits(table, written);
         Cover fitting = new Cover(cover.pieces(), List.of());
         List<MisfitFile> misfits = writeMisfits(table, cover, home);
@@ -81,6 +85,17 @@ final class ContentsFinder {
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
         SnapshotContents.Base base =
                 new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, misfits);
+        if (base.age().compareTo(SLOW) > 0) {
+            LOG.log(
+                    System.Logger.Level.INFO,
+                    "Finding the files of %s at version %s took %s ms, of which %s for its file stores. It has %s cached files"
+                            .formatted(
+                                    table.name(),
+                                    table.changedAt(),
+                                    base.age().toMillis(),
+                                    forFileStores.toMillis(),
+                                    cached.size()));
+        }
         return new SnapshotContents(table, base, fitting, List.of(), Masks.of(stores, table, base, fitting), misread);
     }
 

@@ -39,6 +39,12 @@ import org.jspecify.annotations.Nullable;
  * if this process has died: once the horizon has passed every cut that may have been given them.
  */
 final class SnapshotWriter {
+    // With it, no caller waits for an upload. It is off because an engine that is quicker than the upload then fails on
+    // a missing file, as does
+    // any caller of a front that dies meanwhile. Turn it on only to measure what the uploads cost. See
+    // journal/decisions/a-heavy-table-changes-hands.md.
+    private static final boolean REPLIES_EARLY = Boolean.getBoolean("fedcat.front.replies-early");
+
     private final IcebergStore store;
     private final Uploads shared;
     private final Dialect dialect;
@@ -81,6 +87,9 @@ final class SnapshotWriter {
                     .forEach(each -> own.put(
                             each.metadataFileLocation(),
                             TableMetadataParser.toJson(each).getBytes(UTF_8)));
+            if (REPLIES_EARLY) {
+                return CompletableFuture.completedFuture(metadata);
+            }
             return CompletableFuture.allOf(shared.durable(), own.durable()).thenApply(durable -> metadata);
         } catch (IOException | RuntimeException e) {
             throw new StoreException(
