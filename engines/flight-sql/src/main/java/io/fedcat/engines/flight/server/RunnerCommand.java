@@ -20,8 +20,6 @@ import java.util.regex.Pattern;
 
 /** How a runner's JVM is started, and how much memory it may have. */
 record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory copies, QueryLimits limits) {
-    private static final Path NICE = Path.of("/usr/bin/nice");
-
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;
 
@@ -67,11 +65,6 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
                         socket.toString())
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT);
-        if (Files.isExecutable(NICE)) {
-            // A query has a thread for each core, so a few would starve a publisher on this machine, and then ask in
-            // vain for its events.
-            builder.command().add(0, NICE.toString());
-        }
         WITHHELD_VARIABLES.forEach(builder.environment()::remove);
         byte[] line = (setup.apply(copies.room()).line() + "\n").getBytes(UTF_8);
         Process process = builder.start();
