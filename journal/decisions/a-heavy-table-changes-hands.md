@@ -3,8 +3,8 @@
 Date: 2027-01-08. Area: workers. Status: in use.
 
 > **Question.** For how long does the loss of a pool hide new events, at 400,000 a second? The target is 3 s, with every figure back in 15.
-> **Choice.** A heavy table's claim is brief, an early hand-off cuts through no cached file, a new pool warms up first, and SQL yields the cores.
-> **Deciding number.** A frozen pool hid events for 19.5 s, and now for 5.1 s. **The target is missed.**
+> **Choice.** A heavy table's claim is brief, an early hand-off cuts through no cached file, and a new pool warms up first.
+> **Deciding number.** A frozen pool hid events for 19.5 s, and at best for 5.1 s. **The target is missed.**
 
 Every figure is of a **single run** of `bench-queries tidewater --pools 2 --queries 5 --leave 5 --fault ...` on a VM of 32 cores, unless it says otherwise.
 The floor is the 1.5 s of a share's claim and one round of catching up, so about 2.3 s.
@@ -47,7 +47,10 @@ each with a thread for every core. They starved the publisher that they waited f
 
 With 38 s of warm-up, a frozen pool hid events for 5.1 s. Freshness was under 1 s again after 13 s, and no `loadTable` took over 150 ms. **The gains of these three changes and of the longer warm-up are not separate.**
 A time limit ended that run before its verdict on the answers. It also ended the run with a killed pool, on a busy host, while requests were still open. So that one had probably not recovered.
-@@KILL@@
+
+**`nice` was taken out again;** it is in the commit "Run SQL at a lower priority than the machine's workers". On 20 cores that others used too, a count then took 21 s at the median, so a killed pool hid events for 28 s.
+`loadTable` took at most 1.2 s there, and again every hand-off took whole files.
+
 A round's fetching, decoding, encoding and two PUTs still run in turn, so catching up is slow. Overlapping them is the next thing to try.
 
 ## Log to files, against Iceberg's sink
@@ -73,7 +76,13 @@ So **2.4 times is not shown**, and there is no ratio. One pool still merges, mov
 ## Replying before the upload
 
 `-Dfedcat.front.replies-early=true` takes the PUT out of the callers' path, and is never stale. But an engine's first GET then races that PUT, so it stays off.
-@@EARLY@@
+In one run with S3's delays on a crowded machine, 11 checks of a snapshot found no manifest list. That run was overloaded, with a median of 12 s, and its rival hit a time limit, so the gain is unknown.
+
+## Other traffic
+
+Single runs of `log-to-files` for 30 s, on four crowded cores, all had the right count. A pool took 15 s a million for 50,000 Avro events a second, 17 s for as many in bursts with three hot partitions,
+and 90 s for 10,000 a second with 58 columns. At such rates the compiler and each round's fixed work probably dominate, so these rank nothing.
+
 ## A quarter of an hour
 
 This had 25,000 events a second and a retention of 30 s, on four cores of a machine whose load rose to 200. None of 51,902 answers was wrong. The cache's files rose to 6,644 in nine minutes, and then fell to 3,176.
