@@ -24,6 +24,11 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
 
     private static final int MOST_FILES = 1000;
 
+    /** A plan that moves some rows in any case. */
+    static CachedPlan of(List<LaneRange> old, List<Cover.Piece> movable) {
+        return of(old, movable, false);
+    }
+
     /**
      * @param old the ranges that may move
      * @param movable as {@link TableCache#movable} gives them
