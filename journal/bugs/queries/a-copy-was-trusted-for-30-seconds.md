@@ -8,7 +8,7 @@ Found by comparing the guards with those of 3e28f9b0.
 
 **Fix.** Each query checks its copies again, as in 3e28f9b0. A better stamp, such as the inode's time of change, would not do: a disk's fault sets none.
 
-**Test.** `CacheIT.aLocalCopyThatChangesWithoutATraceIsMendedBeforeTheNextQuery`.
+**Test.** `CacheIT.aLocalCopyThatChangesWithoutATraceChangesNoAnswer`. [Seals](../../decisions/cheap-checks-of-copies.md) then made the check cheap.
 
 ## Hand-offs from the cache
 

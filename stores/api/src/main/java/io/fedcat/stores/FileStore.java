@@ -121,8 +121,9 @@ public interface FileStore extends Store {
      *
      * @param into a path that ends with the file's own name and is never used for another file. One caller at a time may copy to
      *     it, but others may read it meanwhile.
+     * @return what lets the engine check them again more cheaply. An attached file has none.
      */
-    void copy(DataFile file, Projection columns, Path into);
+    Optional<Seal> copy(DataFile file, Projection columns, Path into);
 
     /**
      * Writes a snapshot with the rows of the bounds' snapshot and of all their manifests. No row is copied.

@@ -5,6 +5,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,22 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                                 .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
                                 .map(file -> file.without(mask)))
                         .ifPresent(file -> files.put(split, file)));
-        Threads.forEach(List.copyOf(files.entrySet()), file -> {
-            try {
-                stores.cache(scan.table()).fetch(() -> file.getValue().prepare(stores, scan));
-            } catch (StoreException goneDamagedOrSilent) {
-                files.remove(file.getKey());
-            }
-        });
+        if (files.isEmpty()) {
+            return new CachedFiles(files);
+        }
+        Set<Object> needed =
+                LocalFile.partsFor(stores, scan, TableCache.homeOf(scan.table()).orElseThrow());
+        Threads.forEach(
+                files.entrySet().parallelStream()
+                        .filter(file -> !file.getValue().isReady(needed))
+                        .toList(),
+                file -> {
+                    try {
+                        stores.cache(scan.table()).fetch(() -> file.getValue().prepare(stores, scan, needed));
+                    } catch (StoreException goneDamagedOrSilent) {
+                        files.remove(file.getKey());
+                    }
+                });
         return new CachedFiles(files);
     }
 

@@ -11,6 +11,7 @@ import io.fedcat.stores.Stores;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -74,10 +75,15 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
 
     /** Checks the columns that the scan reads, and fetches those of remote files, many at once. */
     void check(Stores stores, BooleanSupplier cancelled) {
-        Threads.forEach(files, file -> {
-            if (!cancelled.getAsBoolean()) {
-                file.prepare(stores, scan);
-            }
-        });
+        if (files.isEmpty()) {
+            return;
+        }
+        Set<Object> needed = LocalFile.partsFor(stores, scan, source);
+        Threads.forEach(
+                files.parallelStream().filter(file -> !file.isReady(needed)).toList(), file -> {
+                    if (!cancelled.getAsBoolean()) {
+                        file.prepare(stores, scan, needed);
+                    }
+                });
     }
 }

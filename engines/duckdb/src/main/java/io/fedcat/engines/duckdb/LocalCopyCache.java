@@ -1,6 +1,7 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.Seal;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
@@ -13,7 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ final class LocalCopyCache {
         private final Key key;
         private final Path path;
         private final @Nullable Entry entry;
+        private final SealedColumns sealed;
         private int users;
         private long usedAt;
 
@@ -68,15 +71,23 @@ final class LocalCopyCache {
             this.key = key;
             this.path = path;
             this.entry = entry;
+            this.sealed = new SealedColumns(path);
         }
 
         Path path() {
             return path;
         }
 
+        SealedColumns sealed() {
+            return sealed;
+        }
+
         /** Lets one thread at a time write to the copy, so that queries which need the same columns fetch them once. */
-        synchronized void fill(Consumer<Path> copyTo) {
-            Runnable fill = () -> copyTo.accept(path);
+        synchronized void fill(Set<?> parts, Function<Path, Optional<Seal>> copyTo) {
+            if (sealed.areIntact(parts)) {
+                return;
+            }
+            Runnable fill = () -> copyTo.apply(path).ifPresent(seal -> sealed.add(parts, seal));
             if (entry == null) {
                 fill.run();
             } else {

@@ -2,12 +2,18 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -54,6 +60,14 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
                 });
     }
 
+    /** Names what a scan needs of each file of a source: its fields, and the footer, as read by a store that may read the file. */
+    static Set<Object> partsFor(Stores stores, TableScan scan, Source source) {
+        Set<Object> parts = new HashSet<>();
+        Projection.of(scan.table(), source, scan.columns()).fields().forEach(field -> parts.add(field.name()));
+        parts.add(stores.files(scan.table(), source));
+        return parts;
+    }
+
     String path() {
         return copy == null ? split.file().path() : copy.path().toString();
     }
@@ -71,12 +85,32 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
         }
     }
 
-    /** Checks the scan's columns, and fetches them if a copy lacks them. DuckDB checks no checksum by itself. */
-    void prepare(Stores stores, TableScan scan) {
+    /** Whether {@link #prepare} has nothing to do, by a quick check of the copy. */
+    boolean isReady(Set<Object> parts) {
+        return copy != null && copy.sealed().areIntact(parts);
+    }
+
+    /** Checks every byte of the scan's columns in its copy, and returns whether that may have been damaged. */
+    boolean mend(Stores stores, TableScan scan) {
+        if (copy == null) {
+            return false;
+        }
+        copy.sealed().clear();
+        try {
+            FileTime before = Files.getLastModifiedTime(copy.path());
+            prepare(stores, scan, partsFor(stores, scan, scan.table().source(split.source())));
+            return !before.equals(Files.getLastModifiedTime(copy.path()));
+        } catch (IOException | StoreException leftToTheNextPlan) {
+            return true;
+        }
+    }
+
+    /** Checks the scan's columns, and fetches them if a copy lacks them. */
+    void prepare(Stores stores, TableScan scan, Set<Object> parts) {
         if (copy == null) {
             scan.check(stores, split);
         } else {
-            copy.fill(path -> scan.copy(stores, split, path));
+            copy.fill(parts, path -> scan.copy(stores, split, path));
         }
     }
 }

@@ -42,7 +42,7 @@ record ParsedQuery(
             Pattern.DOTALL);
 
     private static final Pattern PLAIN_COUNT = Pattern.compile(
-            "(?i)\\s*SELECT\\s+count\\([*1]?\\)(\\s+AS\\s+\\w+)?\\s+FROM\\s+[\\w\"]+\\.[\\w\"]+[\\s;]*");
+            "(?i)\\s*SELECT\\s+count\\(([*1]?)\\)(?:\\s+AS\\s+(\\w+))?\\s+FROM\\s+[\\w\"]+\\.[\\w\"]+[\\s;]*");
 
     private static final Set<String> DUCKDB_SCHEMAS = Set.of("information_schema", "pg_catalog");
 
@@ -131,6 +131,15 @@ record ParsedQuery(
     /** Whether it is a count of all the rows of one table, and nothing else. */
     boolean isPlainCount() {
         return tables.size() == 1 && PLAIN_COUNT.matcher(text()).matches();
+    }
+
+    /** What DuckDB calls the column of a plain count. */
+    String nameOfCount() {
+        Matcher count = PLAIN_COUNT.matcher(text());
+        if (count.matches() && count.group(2) != null) {
+            return count.group(2);
+        }
+        return count.group(1).equals("1") ? "count(1)" : "count_star()";
     }
 
     String text() {

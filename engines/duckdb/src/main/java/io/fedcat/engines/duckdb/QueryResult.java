@@ -25,35 +25,29 @@ public final class QueryResult implements AutoCloseable {
     /** @param type DuckDB's name for it */
     public record ResultColumn(String name, String type) {}
 
-    private final Database database;
+    /**
+     * A query that is ready to run.
+     *
+     * @param sql what is run, which has the same rows as what was {@code written}
+     * @param again gives the same query on the same cut, in a form that keeps no rows and reports its error
+     */
+    record Plan(
+            Database database, String written, String sql, List<TableView> views, Supplier<PreparedStatement> again) {}
+
     private final @Nullable HeldCut held;
-    private final List<TableView> views;
-    private final List<ResultColumn> columns;
-    private final Supplier<PreparedStatement> again;
-    private final String sql;
+    private final Supplier<Plan> planner;
+    private volatile Plan plan;
     private volatile boolean cancelled;
+    private @Nullable List<ResultColumn> columns;
     private @Nullable ResultSet rows;
     private List<ResultValues.Reader> readers = List.of();
+    private boolean mayStartOver = true;
     private boolean checkedAgain;
 
-    /** @param sql what is run, which has the same result as what was {@code written} */
-    QueryResult(
-            Database database,
-            String written,
-            String sql,
-            @Nullable HeldCut held,
-            List<TableView> views,
-            Supplier<PreparedStatement> again) {
-        this.database = database;
-        this.sql = sql;
+    QueryResult(@Nullable HeldCut held, Supplier<Plan> planner) {
         this.held = held;
-        this.views = views;
-        this.again = again;
-        try (PreparedStatement statement = database.prepare(written)) {
-            this.columns = columnsOf(statement.getMetaData());
-        } catch (SQLException e) {
-            throw database.explain(e);
-        }
+        this.planner = planner;
+        this.plan = planner.get();
     }
 
     /** The cut that it reads. A query that names no table has none. */
@@ -62,10 +56,18 @@ public final class QueryResult implements AutoCloseable {
     }
 
     List<TableScan> scans() {
-        return views.stream().map(TableView::scan).toList();
+        return plan.views().stream().map(TableView::scan).toList();
     }
 
+    /** Before the first {@link #next}, this has DuckDB plan the query once more. */
     public List<ResultColumn> columns() {
+        if (columns == null) {
+            try (PreparedStatement statement = plan.database().prepare(plan.written())) {
+                columns = columnsOf(statement.getMetaData());
+            } catch (SQLException e) {
+                throw plan.database().explain(e);
+            }
+        }
         return columns;
     }
 
@@ -80,13 +82,15 @@ public final class QueryResult implements AutoCloseable {
         try {
             if (rows == null) {
                 rows = start();
-                readers = columnsOf(rows.getMetaData()).stream()
+                List<ResultColumn> found = columnsOf(rows.getMetaData());
+                columns = columns == null ? found : columns;
+                readers = found.stream()
                         .map(column -> ResultValues.readerOf(column.type()))
                         .toList();
             }
             if (!rows.next()) {
                 if (!checkedAgain) {
-                    views.forEach(view -> view.checkAgain(() -> cancelled));
+                    plan.views().forEach(view -> view.checkAgain(() -> cancelled));
                     checkedAgain = true;
                 }
                 if (cancelled) {
@@ -95,12 +99,21 @@ public final class QueryResult implements AutoCloseable {
                 }
                 return null;
             }
-            List<@Nullable Object> row = new ArrayList<>(columns.size());
-            for (int column = 1; column <= columns.size(); column++) {
+            mayStartOver = false;
+            List<@Nullable Object> row = new ArrayList<>(readers.size());
+            for (int column = 1; column <= readers.size(); column++) {
                 row.add(readers.get(column - 1).read(rows, column));
             }
             return row;
         } catch (SQLException e) {
+            if (!cancelled && hasMendedACopy() && mayStartOver) {
+                mayStartOver = false;
+                rows = null;
+                plan.database().spoil();
+                plan.database().close();
+                plan = planner.get();
+                return next();
+            }
             throw explain(e);
         } catch (DateTimeException e) {
             throw new QueryException("a result is out of Java's range; cast it to varchar. " + e.getMessage(), e);
@@ -121,31 +134,37 @@ public final class QueryResult implements AutoCloseable {
     /** Makes a {@link #next} that is under way fail soon. */
     public void cancel() {
         cancelled = true;
-        database.interrupt();
+        plan.database().interrupt();
     }
 
     @Override
     public void close() {
         try (HeldCut released = held) {
-            database.close();
+            plan.database().close();
         }
     }
 
     private ResultSet start() throws SQLException {
-        views.forEach(view -> view.check(() -> cancelled));
+        plan.views().forEach(view -> view.check(() -> cancelled));
         if (cancelled) {
             throw new SQLException("cancelled while its files were checked");
         }
-        return database.stream(sql);
+        return plan.database().stream(plan.sql());
+    }
+
+    /** DuckDB fails on a damaged page, which the quick check of a copy leaves to it. */
+    private boolean hasMendedACopy() {
+        return !plan.views().stream().filter(TableView::mendCopies).toList().isEmpty();
     }
 
     private RuntimeException explain(SQLException error) {
+        Database database = plan.database();
         SQLException told = !cancelled && database.hasLost(error) ? failAgain().orElse(error) : error;
         return cancelled ? new QueryException("the query was cancelled", told) : database.explain(told);
     }
 
     private Optional<SQLException> failAgain() {
-        PreparedStatement statement = again.get();
+        PreparedStatement statement = plan.again().get();
         try {
             statement.execute();
             return Optional.empty();

@@ -58,7 +58,7 @@ public final class SqlEngine {
             List<Table> tables = held == null
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
-            return plan(query, held, tables, null);
+            return new QueryResult(held, () -> plan(query, tables, null));
         } catch (RuntimeException e) {
             if (held != null) {
                 held.close();
@@ -68,29 +68,33 @@ public final class SqlEngine {
     }
 
     /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
-    private QueryResult plan(ParsedQuery query, @Nullable HeldCut held, List<Table> tables, @Nullable Reach tooNarrow) {
+    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow) {
         Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
         try {
             // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
             // that setting, though, a stream ignores even ORDER BY.
             database.execute("SET preserve_insertion_order = " + query.keepsOrder());
-            List<TableView> views = define(database, query, tables);
+            Defined defined = define(database, query, tables);
+            List<TableView> views = defined.views();
             Optional<Reach> earlier = confine(database, tables, tooNarrow);
             if (earlier.isPresent()) {
                 database.spoil();
                 database.close();
-                return plan(query, held, tables, earlier.get());
+                return plan(query, tables, earlier.get());
             }
-            return new QueryResult(
+            if (!defined.binds()) {
+                requireBinding(database, query);
+            }
+            return new QueryResult.Plan(
                     database,
                     query.text(),
                     query.isPlainCount()
-                            ? "SELECT count(*) + %s::BIGINT FROM %s"
+                            ? "SELECT count(*) + %s::BIGINT AS %s FROM %s"
                                     .formatted(
                                             views.get(0).rowsToAdd(),
+                                            Sql.name(query.nameOfCount()),
                                             query.schemas().nameOf(tables.get(0).name()))
                             : query.text(),
-                    held,
                     query.readsRows() ? views : List.of(),
                     () -> prepareAgain(database, query, tables));
         } catch (RuntimeException e) {
@@ -195,7 +199,18 @@ public final class SqlEngine {
         return database.prepare("EXPLAIN ANALYZE " + query.select());
     }
 
-    private List<TableView> define(Database database, ParsedQuery query, List<Table> tables) {
+    private static void requireBinding(Database database, ParsedQuery query) {
+        try {
+            database.prepare(query.text()).close();
+        } catch (SQLException e) {
+            throw database.explain(e);
+        }
+    }
+
+    /** @param binds whether the trial has shown that the query fits its tables */
+    private record Defined(List<TableView> views, boolean binds) {}
+
+    private Defined define(Database database, ParsedQuery query, List<Table> tables) {
         List<Supplier<Cover>> covers =
                 tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         createSchemas(database, query);
@@ -210,7 +225,7 @@ public final class SqlEngine {
                         database))
                 .toList();
         views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount()));
-        return views;
+        return new Defined(views, trial.succeeded());
     }
 
     private static void createSchemas(Database database, ParsedQuery query) {

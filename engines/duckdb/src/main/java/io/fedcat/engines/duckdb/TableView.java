@@ -125,10 +125,7 @@ record TableView(
 
     /** Checks what DuckDB has read. A page's own checksum does not cover its header, and an attached file's is not verified by DuckDB. */
     void checkAgain(BooleanSupplier cancelled) {
-        Stream.concat(listed.stream().flatMap(some -> some.files().stream()), cached.files().values().stream())
-                .filter(file -> file.copy() == null)
-                .toList()
-                .parallelStream()
+        localFiles().filter(file -> file.copy() == null).toList().parallelStream()
                 .filter(file -> !cancelled.getAsBoolean())
                 .forEach(file -> file.checkAgain(stores, scan));
     }
@@ -141,6 +138,15 @@ record TableView(
         return parts.stream()
                 .map(part -> "SELECT true AS \"first-column\", * FROM (%s)".formatted(part))
                 .collect(joining(" UNION ALL ", "SELECT * EXCLUDE (\"first-column\") FROM (", ")"));
+    }
+
+    /** Returns whether a copy may have been damaged. */
+    boolean mendCopies() {
+        return !localFiles().filter(file -> file.mend(stores, scan)).toList().isEmpty();
+    }
+
+    private Stream<LocalFile> localFiles() {
+        return Stream.concat(listed.stream().flatMap(some -> some.files().stream()), cached.files().values().stream());
     }
 
     private Stream<Split> unlisted() {

@@ -68,6 +68,10 @@ final class TrialPlan {
         return otherOptimizers;
     }
 
+    boolean succeeded() {
+        return !plan.path("error").asBoolean();
+    }
+
     /** Every use of the table reads the same view, so it must have what any of them needs. */
     Need needOf(Table table) {
         List<JsonNode> uses = Trees.nodesOfType(plan, "LOGICAL_GET").stream()
@@ -77,7 +81,7 @@ final class TrialPlan {
             // Either the query reads no row, as with DESCRIBE, or we have learnt nothing of it.
             return new Need(
                     TableScan.of(table).select(schemas.columnsOf(table)),
-                    !plan.path("error").asBoolean(),
+                    succeeded(),
                     schemas.columnsOf(table).stream()
                             .filter(NullTests::canMislead)
                             .toList());

@@ -500,7 +500,7 @@ class CacheIT {
 
     /** A write through a mapping that is dirty already sets no time on the file, and neither does a failing disk. */
     @Test
-    void aLocalCopyThatChangesWithoutATraceIsMendedBeforeTheNextQuery() throws IOException {
+    void aLocalCopyThatChangesWithoutATraceChangesNoAnswer() throws IOException {
         TestTable table = CATALOG.create("t.rotten");
         table.put(LOG, 0, 1000, id -> Map.of());
         render(table);
@@ -515,8 +515,8 @@ class CacheIT {
             ByteBuffer bytes =
                     channel.map(FileChannel.MapMode.READ_WRITE, 0, sound.length).put(0, sound);
             Files.setLastModifiedTime(copy, FileTime.fromMillis(0));
-            // These are the header and the start of the first page.
-            for (int at = 4; at < 40; at++) {
+            // These are the header and the content of the first page.
+            for (int at = 4; at < 60; at++) {
                 CATALOG.query(query);
                 bytes.put(at, (byte) (sound[at] ^ 2));
                 assertThat(CATALOG.query(query)).as("byte %s", at).containsExactly(row(499_500L));

@@ -12,6 +12,7 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Seal;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
@@ -256,9 +257,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     }
 
     /** As {@link #check}, for a file that is not on the local disk. See {@link io.fedcat.stores.FileStore#copy}. */
-    public void copy(Stores stores, Split.OfFile split, Path into) {
+    public Optional<Seal> copy(Stores stores, Split.OfFile split, Path into) {
         Source source = table.source(split.source());
-        stores.files(table, source).copy(split.file(), Projection.of(table, source, columns), into);
+        return stores.files(table, source).copy(split.file(), Projection.of(table, source, columns), into);
     }
 
     /** The rows of every split in turn, for a caller that needs no engine. */

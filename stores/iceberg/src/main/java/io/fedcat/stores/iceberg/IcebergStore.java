@@ -11,6 +11,7 @@ import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.Seal;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.bad.BadRecordFiles;
@@ -32,6 +33,7 @@ import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.iceberg.parquet.Seals;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -242,17 +244,22 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public void copy(io.fedcat.stores.DataFile file, Projection columns, Path into) {
+    public Optional<Seal> copy(io.fedcat.stores.DataFile file, Projection columns, Path into) {
         List<FileField> fields = fieldsForEngines(columns);
         // A sound copy is not read again, and it may have been made for another table.
         ConfinedFileIO.requireReadable(io, file.path());
         FileAccess access = access(file, columns);
         long bytes = access instanceof FileAccess.Mended mended ? mended.bytes() : file.bytes();
-        if (!LocalCopies.isSound(into, bytes, fields)) {
+        Supplier<Optional<Seal>> seal =
+                () -> columns.attached() != null ? Optional.empty() : Seals.of(into, bytes, fields);
+        Optional<Seal> sound = seal.get();
+        if (sound.isEmpty() && !LocalCopies.isSound(into, bytes, fields)) {
             requireLength(file);
             InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path(), file.bytes());
             LocalCopies.copy(asPlanned(input, access), fields, into);
+            return seal.get();
         }
+        return sound;
     }
 
     /** An answer of {@link #access} is remembered, and the footer may have been damaged since. */

@@ -4,6 +4,7 @@ import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
+import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.duckdb.ShowTables;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.Statement;
@@ -15,8 +16,10 @@ import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.statements.Statements;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
@@ -114,10 +117,13 @@ final class Queries {
     /** The cut is taken here, after any wait, and every row of the result comes from it. */
     private void query(Caller caller, Statement statement, ServerStreamListener client) {
         try (QueryResult rows = engineOf(caller).query(textOf(caller, statement.sql()), cutsOf(caller))) {
-            if (hasChanged(caller, statement, rows)) {
-                throw Statuses.of(
-                        CallStatus.INVALID_ARGUMENT,
-                        "a table's schema has changed this query's columns or parameters since it was prepared. Prepare it again");
+            // Once the query runs, its columns cost nothing. A client that was told them must get them at once, or it
+            // could not cancel.
+            List<ResultColumn> announced = statement.columns();
+            Supplier<@Nullable List<@Nullable Object>> next =
+                    announced == null ? begun(rows) : checked(rows, announced);
+            if (haveParametersChanged(caller, statement, rows)) {
+                throw changed();
             }
             if (caller.version() == null) {
                 prefetcher.note(rows, cutsOf(caller));
@@ -125,24 +131,45 @@ final class Queries {
             Map<String, String> metadata = rows.cut()
                     .map(cut -> Map.of(Statement.VERSION, Long.toString(cut.version())))
                     .orElse(Map.of());
-            Schema columns = ArrowTypes.schemaOf(rows.columns(), statement.timesAsText());
+            Schema columns =
+                    ArrowTypes.schemaOf(announced == null ? rows.columns() : announced, statement.timesAsText());
             JavaClient reader = caller.client();
             JdbcValues jdbc = new JdbcValues(reader.zone());
             Schema sent = statement.prepared() ? reader.preparedColumns(columns) : columns;
             send(
                     new Schema(sent.getFields(), metadata),
                     statement.prepared() && reader.mayBeJdbc() && !reader.readsAnyTime()
-                            ? () -> jdbc.checked(columns.getFields(), rows.next())
-                            : rows::next,
+                            ? () -> jdbc.checked(columns.getFields(), next.get())
+                            : next,
                     client);
         }
     }
 
+    private static Supplier<@Nullable List<@Nullable Object>> begun(QueryResult rows) {
+        Iterator<Optional<List<@Nullable Object>>> first =
+                List.of(Optional.ofNullable(rows.next())).iterator();
+        return () -> first.hasNext() ? first.next().orElse(null) : rows.next();
+    }
+
+    private static Supplier<@Nullable List<@Nullable Object>> checked(QueryResult rows, List<ResultColumn> announced) {
+        Iterator<List<ResultColumn>> unchecked = List.of(announced).iterator();
+        return () -> {
+            List<@Nullable Object> row = rows.next();
+            if (unchecked.hasNext() && !unchecked.next().equals(rows.columns())) {
+                throw changed();
+            }
+            return row;
+        };
+    }
+
+    private static RuntimeException changed() {
+        return Statuses.of(
+                CallStatus.INVALID_ARGUMENT,
+                "a table's schema has changed this query's columns or parameters since it was prepared. Prepare it again");
+    }
+
     /** The template is described under the query's own cut, so that no change of schema can come between the two. */
-    private boolean hasChanged(Caller caller, Statement statement, QueryResult rows) {
-        if (statement.columns() != null && !statement.columns().equals(rows.columns())) {
-            return true;
-        }
+    private boolean haveParametersChanged(Caller caller, Statement statement, QueryResult rows) {
         Statement.Placeholders prepared = statement.parameters();
         return prepared != null
                 && rows.cut()

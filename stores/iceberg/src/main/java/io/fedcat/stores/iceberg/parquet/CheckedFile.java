@@ -108,13 +108,16 @@ public final class CheckedFile implements FileBytes {
 
     /** Where those of the file's bytes are that a reader of these fields needs, in order. */
     List<Span> spansOf(List<FileField> fields) {
-        Set<Integer> wanted = fields.stream().map(FileField::id).collect(toSet());
         return parts.isEmpty()
                 ? List.of(new Span(0, length))
-                : parts.values().stream()
-                        .filter(part -> part.mattersTo(wanted))
+                : partsOf(fields).stream()
                         .map(part -> new Span(part.start(), part.start() + part.length()))
                         .toList();
+    }
+
+    List<Part> partsOf(List<FileField> fields) {
+        Set<Integer> wanted = fields.stream().map(FileField::id).collect(toSet());
+        return parts.values().stream().filter(part -> part.mattersTo(wanted)).toList();
     }
 
     /** As {@link #spansOf}, but it leaves out the other fields of any file. */

@@ -1,0 +1,18 @@
+# Statements through the SQL server
+
+Date: 2027-01-08. Area: queries. Status: decided.
+
+**The problem.** `UPDATE`, `DELETE` and `INSERT` needed a process that reaches the catalog and every store. An application with JDBC could only read.
+
+**Choice.** A runner calls `Statements` with its caller's client, its sandboxed engine and cuts that are checked against `--locations`. So the catalog checks `edit`, and a statement's query can read no more than any other.
+
+- **`DoGet` never changes rows.** Clients may fetch a ticket twice, and a new runner repeats recent tickets to warm up.
+- **Parameters are filled in by DuckDB's parser,** in the query that the statement becomes. That query lists its columns in the table's order, so each `?` is first numbered. Filling them in with the statement's own tokenizer would have been shorter,
+  but any disagreement with DuckDB about where a string ends would have made a value into SQL.
+- **A bare parameter in `VALUES` is cast to its column's type.** DuckDB infers none in a query, and JDBC cannot bind without one.
+- **A batch of plain `INSERT ... VALUES` is one commit.** Other batches commit row by row, since each run must see those before it.
+
+**A wrong guess.** I expected JDBC 18.3.0 to send `PreparedStatement.executeUpdate` as an update. It sends only `Statement`'s calls and batches that way, and runs every other prepared statement as a query. So `GetFlightInfo` of a prepared statement runs it, and
+answers with no endpoint. That driver then reports -1 rows, whatever the server says.
+
+**Not done.** `fedcat sql --server` still runs statements in its own process, since Flight's reply has no place for the version that it prints. Nothing was timed, and ADBC was not tried.
