@@ -50,3 +50,6 @@ One run reported "no cut for 1,285 ms" beside a longest wait of 266 ms. It now f
 
 After a stall, clients merge up to 128 tables into a request. Such a cut takes several steps, and that path unpacked and encoded each packed table, which the usual path only copies.
 In a profile of one overloaded node, cuts of several steps took 40% of the event loops' time.
+
+It now copies them too. One thread, without a socket, answered requests for one wide table and 63 cold ones out of 50,000. Old and new ran in turn, and wrote as many bytes.
+Each took **157, 176 and 123 µs** of processor time before, and **52, 56 and 59** after. That is the best case: only a third to a half of the Estate's cuts are of packed tables.

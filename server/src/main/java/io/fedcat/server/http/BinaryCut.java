@@ -86,7 +86,20 @@ abstract class BinaryCut implements Read {
         bytes = parts.get(0).length;
         encoders = new ArrayList<>(wanted.size());
         List<Table> kept = new ArrayList<>();
+        ByteWriter scratch = new ByteWriter();
+        long copiedBytes = 0;
         for (Wanted each : wanted) {
+            // Such cuts are the backlog after a fault. If they unpacked their tables, a node would be slowest just
+            // then.
+            PackedCut packed = fresh.findPacked(each.table());
+            if (packed != null) {
+                packed.writeCut(each.held(), scratch.clear());
+                copiedBytes += scratch.size();
+                memory().growTo(copiedBytes);
+                byte[] part = scratch.toArray();
+                encoders.add(() -> part);
+                continue;
+            }
             Table table = fresh.find(each.table());
             if (table == null || table.changedAt() == each.held()) {
                 byte[] part = encoded.binary(table, each.held());

@@ -58,6 +58,36 @@ class BinaryCutTest {
     }
 
     @Test
+    void packedTablesAmongLargeOnesKeepTheirPlacesAndTheCutsVersion() {
+        List<ColumnSpec> columns = List.of(
+                new ColumnSpec("c0", ColumnType.parse("int"), true),
+                new ColumnSpec("c1", ColumnType.parse("int"), false));
+        TableName cold = new TableName("small", "cold");
+        TableName held = new TableName("small", "held");
+        List.of(cold, held).forEach(name -> {
+            save(new CreateTable(name, columns, List.of(SourceSpec.rows("rows", "/" + name, 1))));
+            assertThat(catalog.findPacked(name)).isNotNull();
+        });
+        List<Wanted> wanted = List.of(
+                new Wanted(WIDE.get(0), 0),
+                new Wanted(held, tableIn(catalog, held).changedAt()),
+                new Wanted(WIDE.get(1), 0),
+                new Wanted(cold, 0));
+        ByteWriter expected = new ByteWriter()
+                .number(catalog.version())
+                .number(catalog.clock().retentionMs());
+        wanted.forEach(each -> Lineage.of(tableIn(catalog, each.table()))
+                .forHolderOf(each.held())
+                .write(expected));
+        Recorded cut = new Recorded(wanted);
+
+        assertThat(cut.step(catalog)).isFalse();
+        save(new Alter(cold, tableIn(catalog, cold).schema().id(), List.of(new SchemaEdit.Drop("c1"))));
+
+        assertThat(cut.finish()).isEqualTo(expected.toArray());
+    }
+
+    @Test
     void aCutOfLargeTablesThatTheClientHoldsTakesOneStep() {
         List<Wanted> held = WIDE.stream()
                 .map(name -> new Wanted(name, tableIn(catalog, name).changedAt()))
