@@ -225,7 +225,7 @@ Data can go wrong unnoticed in these cases.
 Service is refused in these.
 
 - Four namespaces together write more than the disks can keep for a long pin. Then either the pin or later commits must be refused, and it is the pin.
-- An attached table's owner expires its snapshot. fedcat only reads there, so reads fail until the source is [replaced or detached](../../docs/querying.md#attaching-an-iceberg-table-as-history).
+- An attached table's owner expires its snapshot. fedcat only reads there, so reads fail until the source is [replaced or detached](../../docs/lake.md).
 
 ### Where service stops
 

@@ -8,6 +8,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fenced;
@@ -22,8 +23,12 @@ import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Decides whether a write is its sender's to make. Like fencing, this happens in log order, so nothing applies under a
@@ -35,6 +40,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
         if (request instanceof Commit commit) {
             commit.changes().forEach(this::requireClaimsOf);
             commit.changes().forEach(this::requireToAddLanes);
+            commit.changes().forEach(this::requireToFollow);
         } else if (request instanceof AcquireClaim claim) {
             requireToTakeOverPool(claim);
         } else if (request instanceof ReleaseClaim release) {
@@ -64,6 +70,23 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
         }
         if (change instanceof HandOff handOff && handOff.into() instanceof Destination.ToRows rows) {
             requireHolder(rows.token());
+        }
+    }
+
+    /** A pool may take an attached table to its owner's next snapshot, but not choose what is followed. */
+    private void requireToFollow(Change change) {
+        if (change instanceof AttachSource attach && attach.follows()) {
+            String wanted = Snapshot.followedIn(
+                    Objects.requireNonNull(attach.source().snapshot()).metadata());
+            boolean isFollowed = Optional.ofNullable(tables.find(attach.table()))
+                    .flatMap(state -> state.table().find(attach.source().name()))
+                    .filter(Source::showsAttachedTable)
+                    .map(source -> source.files().snapshot())
+                    .filter(old -> Snapshot.followedIn(old.metadata()).equals(wanted))
+                    .isPresent();
+            if (!isFollowed) {
+                rights.require(Privilege.ALTER, attach.table());
+            }
         }
     }
 

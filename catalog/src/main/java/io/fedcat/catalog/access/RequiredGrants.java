@@ -3,6 +3,7 @@ package io.fedcat.catalog.access;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fenced;
@@ -53,6 +54,10 @@ public final class RequiredGrants {
         if (change instanceof Edit) {
             // The catalog cannot see which origins a dead file holds, so a screening publisher needs it too.
             rights.require(Privilege.EDIT, change.table());
+        }
+        if (change instanceof AttachSource attach && attach.follows() && rights.has(Privilege.POOL, change.table())) {
+            // Permission asks for more unless the source was followed already.
+            return;
         }
         if (change instanceof AddLanes && rights.has(Privilege.ALTER, change.table())) {
             return;

@@ -8,10 +8,13 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
+import io.fedcat.stores.attach.RestCatalog;
+import io.fedcat.stores.attach.RestTable;
 import io.fedcat.stores.error.StoreException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code table attach-iceberg}, and the checks that come before its commit. */
@@ -41,6 +45,19 @@ final class IcebergAttachment {
             description = "A column that the Iceberg table lacks. It is null in those rows.")
     List<String> absent = new ArrayList<>();
 
+    @Option(names = "--rest", paramLabel = "URL", description = "The Iceberg REST catalog that has the table.")
+    @Nullable
+    String rest;
+
+    @Option(
+            names = "--warehouse",
+            paramLabel = "NAME",
+            description = "The warehouse of that catalog, if it has several.")
+    String warehouse = "";
+
+    @Option(names = "--follow", description = "Have the workers take on each of the owner's later commits.")
+    boolean follow;
+
     @Option(names = "--replace", description = "Take the place of the snapshot that is attached under this name.")
     boolean replace;
 
@@ -57,6 +74,19 @@ final class IcebergAttachment {
     // read and you know that they do not. See journal/bugs/catalog/an-attachment-doubled-rows.md.
     @Option(names = "--no-check", description = "Do not look for its rows in the table's other sources first.")
     boolean skipCheck;
+
+    /** @param named a metadata file or a directory, or else a table of the REST catalog */
+    ExistingTable find(String named) {
+        if (rest == null) {
+            if (follow || !warehouse.isEmpty()) {
+                throw ExitCode.USAGE.failure("expected --rest with --follow and --warehouse; found none");
+            }
+            return inspect(named);
+        }
+        RestTable table = new RestTable(rest, warehouse, named);
+        return Stores.inspect(new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata())
+                .following(follow ? table : null);
+    }
 
     static ExistingTable inspect(String metadata) {
         return Stores.inspect(
@@ -78,7 +108,7 @@ final class IcebergAttachment {
         if (replace && table.source(source).showsAttachedTable()) {
             Optional<String> difference = existing.differenceFrom(
                     Objects.requireNonNull(table.source(source).files().snapshot()));
-            if (difference.isPresent() && !acceptOtherRows) {
+            if (difference.isPresent() && !acceptOtherRows && !follow) {
                 throw ExitCode.REFUSED.failure(
                         difference.get() + ". To show the new snapshot's rows all the same, add --accept-other-rows");
             }

@@ -221,10 +221,11 @@ public final class TableCommand extends CatalogCommand {
             @Parameters(paramLabel = "TABLE") TableName name,
             @Parameters(
                             paramLabel = "METADATA",
-                            description = "The Iceberg table's current metadata file, or its directory.")
+                            description =
+                                    "The Iceberg table's current metadata file, or its directory. With --rest, its NAMESPACE.NAME.")
                     String metadata,
             @Mixin IcebergAttachment attachment) {
-        ExistingTable existing = IcebergAttachment.inspect(metadata);
+        ExistingTable existing = attachment.find(metadata);
         edit(name, table -> attachment.change(table, existing, this::note), "Attached " + attachment.source);
     }
 

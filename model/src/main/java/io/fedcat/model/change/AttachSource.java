@@ -3,6 +3,7 @@ package io.fedcat.model.change;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.TableName;
 
 /**
@@ -45,6 +46,13 @@ public record AttachSource(
     /** Attaches a source in place of the attached Iceberg table of the same name. */
     public static AttachSource replacing(TableName table, long schemaId, SourceSpec source) {
         return new AttachSource(table, schemaId, source, false, LaneSet.NONE, true);
+    }
+
+    /** Whether it moves an attached table to another snapshot, and has it followed. */
+    public boolean follows() {
+        return replace
+                && source.snapshot() != null
+                && !Snapshot.followedIn(source.snapshot().metadata()).isEmpty();
     }
 
     @Override

@@ -65,7 +65,7 @@ public record SourceSpec(
         }
 
         /** Readers of level 11 would take such a text for the name of a file. */
-        private static boolean describesFields(String metadata) {
+        public static boolean describesFields(String metadata) {
             return metadata.contains("&ids=");
         }
     }

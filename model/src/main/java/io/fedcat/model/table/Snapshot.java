@@ -1,5 +1,8 @@
 package io.fedcat.model.table;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.fedcat.model.change.SourceSpec;
+
 /**
  * A file store's snapshot pointer.
  *
@@ -14,6 +17,18 @@ public record Snapshot(long id, String metadata, long schemaId) {
     /** Whether somebody else wrote it. Every snapshot that fedcat writes carries a token, and no attached one may. */
     public boolean wasAttached() {
         return tokenIn(metadata) == 0;
+    }
+
+    /** Whether it is an attached one with delete files. */
+    @JsonIgnore
+    public boolean hasDeletes() {
+        return metadata.indexOf("&deletes", metadata.lastIndexOf('/')) >= 0;
+    }
+
+    /** Where workers look for the later snapshots of an attached table, still encoded. It is empty if they do not. */
+    public static String followedIn(String metadata) {
+        int start = metadata.indexOf("&follow=", metadata.lastIndexOf('/'));
+        return start < 0 || !SourceSpec.ExistingSnapshot.describesFields(metadata) ? "" : metadata.substring(start);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.fedcat.model.table;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
@@ -123,6 +124,19 @@ public record Source(
         return bounds instanceof FileBounds files
                 && files.snapshot() != null
                 && files.snapshot().wasAttached();
+    }
+
+    /** Whether it is an attached table whose owner has deleted rows that its files still hold. */
+    public boolean hasOwnersDeletes() {
+        return bounds instanceof FileBounds files
+                && files.snapshot() != null
+                && files.snapshot().hasDeletes();
+    }
+
+    boolean hasDescribedSnapshot() {
+        return bounds instanceof FileBounds files
+                && files.snapshot() != null
+                && SourceSpec.ExistingSnapshot.describesFields(files.snapshot().metadata());
     }
 
     /** Whether the bounds name nothing that could be looked for in the store: no file, no position and no revision. */

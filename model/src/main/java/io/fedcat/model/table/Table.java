@@ -44,6 +44,7 @@ public record Table(
                         || keyed()
                         || schema.hasNestedColumns()
                         || sources.stream().anyMatch(Source::setsAside)
+                        || sources.stream().anyMatch(Source::hasDescribedSnapshot)
                         || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
                 ? FormatLevel.LEVEL_12
                 : FormatLevel.OLDEST;

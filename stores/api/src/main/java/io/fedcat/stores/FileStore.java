@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Immutable Parquet files, listed by manifests and snapshots. The store has no current state of its own: the catalog
@@ -157,6 +158,16 @@ public interface FileStore extends Store {
     DeadFiles deadFiles();
 
     BadRecordFiles badRecords();
+    /** The numbers, from 0, of the rows of an attached file that its snapshot's delete files name. The caller must not change them. */
+    RoaringBitmap ownersDeletes(Snapshot attached, DataFile file);
+
+    /**
+     * As {@link Stores#inspect}, for a later state of an attached table. It looks only at the files that are new.
+     *
+     * @return empty if the attached snapshot is still the current one
+     * @throws io.fedcat.stores.error.StoreException also if the metadata is another table's
+     */
+    Optional<ExistingTable> inspectLater(Snapshot attached, String metadata);
 
     /** The paths of all the Parquet files that the store's listing has for this table, in use or not, with those of its cache. */
     List<String> everyFileOfRows();

@@ -259,7 +259,7 @@ public final class Stores implements AutoCloseable {
      * Looks at an Iceberg table that is to be attached as history.
      *
      * @param metadata its current metadata file; or its directory, if that shows which one is current
-     * @throws StoreException if fedcat could not read its rows right, as when it has delete files
+     * @throws StoreException if fedcat could not read its rows right
      */
     public static ExistingTable inspect(String metadata) {
         Location location = new Location(metadata);

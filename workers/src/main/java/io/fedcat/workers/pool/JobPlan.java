@@ -10,6 +10,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.follow.LakeFollower;
 import io.fedcat.workers.inspect.Inspector;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Pace;
@@ -50,6 +51,13 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
                         JobKind.FOLD,
                         List.of(source.location()),
                         context -> new Folder(context, name, Folder.DEFAULT_EVERY, Folder.DEFAULT_TARGET_BYTES)));
+            }
+            if (LakeFollower.isNeededFor(source)) {
+                plans.add(new JobPlan(
+                        "follower of '" + name + "'",
+                        JobKind.FOLD,
+                        List.of(source.location()),
+                        context -> new LakeFollower(context, name, LakeFollower.DEFAULT_EVERY)));
             }
             if (source.move() != null) {
                 plans.addAll(movers(source, source.move(), locations, cores));

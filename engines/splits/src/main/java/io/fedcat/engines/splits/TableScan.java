@@ -205,7 +205,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** Whether the cut has any dead row. If not, every mask is empty, and a file has as many rows as it says. */
     public boolean hasDead() {
-        return !table.edits().dead().isEmpty();
+        return !table.edits().dead().isEmpty() || table.sources().stream().anyMatch(Source::hasOwnersDeletes);
     }
 
     /** The same rows one by one. */
@@ -220,6 +220,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         }
         Source source = table.source(split.source());
         Projection projection = stores.deadRows().pastDeadMisfits(table, Projection.of(table, source, columns));
+        if (split instanceof Split.OfFile ofFile && source.hasOwnersDeletes()) {
+            RoaringBitmap deleted = mask(stores, split);
+            return stores.files(table, source)
+                    .batches(ofFile.file(), projection)
+                    .map(batch -> batch.filter(row -> !deleted.contains((int) batch.position(row))));
+        }
         if (split instanceof Split.OfFile ofFile) {
             return stores.files(table, source).batches(ofFile.file(), projection);
         }

@@ -2,6 +2,7 @@ package io.fedcat.stores.attach;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,20 @@ public record ExistingTable(
             boolean inEveryFile,
             @Nullable String misfit) {
         boolean fits(ColumnType column) {
-            return type != null && (type.equals(column) || type.widensTo(column));
+            return type != null && fits(type, column);
+        }
+
+        /** Inner fields go by name. A column's struct may have more or fewer than the owner's, but they share one. */
+        private static boolean fits(ColumnType theirs, ColumnType own) {
+            if (!(theirs instanceof NestedType) || theirs.getClass() != own.getClass()) {
+                return theirs.equals(own) || theirs.widensTo(own);
+            }
+            List<Boolean> pairs = own.children().stream()
+                    .flatMap(wanted -> theirs.children().stream()
+                            .filter(found -> found.name().equalsIgnoreCase(wanted.name()))
+                            .map(found -> fits(found.type(), wanted.type())))
+                    .toList();
+            return !pairs.isEmpty() && !pairs.contains(false);
         }
     }
 
@@ -58,6 +72,11 @@ public record ExistingTable(
         maintainedLocations = List.copyOf(maintainedLocations);
     }
 
+    public ExistingTable following(@Nullable RestTable table) {
+        return new ExistingTable(
+                location, snapshotId, pointer.following(table), fields, ancestry, maintainedLocations, laterMetadata);
+    }
+
     public ExistingSnapshot snapshot() {
         return new ExistingSnapshot(snapshotId, pointer.toString());
     }
@@ -65,7 +84,10 @@ public record ExistingTable(
     /** Says why this snapshot may have other rows than the attached one. It is empty if they are known to be the same. */
     public Optional<String> differenceFrom(Snapshot attached) {
         Optional<ManifestListPointer> old = ManifestListPointer.parse(attached.metadata());
-        if (old.isPresent() && old.get().rows() != pointer.rows()) {
+        if (old.isPresent()
+                && !old.get().hasDeletes()
+                && !pointer.hasDeletes()
+                && old.get().rows() != pointer.rows()) {
             return Optional.of("the rows differ: the attached snapshot has %d, and the new one has %d"
                     .formatted(old.get().rows(), pointer.rows()));
         }

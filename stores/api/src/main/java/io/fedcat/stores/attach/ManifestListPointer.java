@@ -13,10 +13,11 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the catalog names an attached snapshot: {@code MANIFEST_LIST#table=UUID&rows=N&crc32c=HEX}, and where its files need them,
- * {@code &ids=NAME:ID,...&unbounded=ID,...}. The manifest list lives as long as the snapshot does, while the owner may delete a
+ * {@code &ids=NAME:ID,...&unbounded=ID,...}, {@code &deletes} and {@code &follow=ADDRESS}. The manifest list lives as long as the snapshot does, while the owner may delete a
  * metadata file after a few commits, or change its name mapping.
  *
  * @param tableUuid of the Iceberg table. Field ids mean the same only within one table.
@@ -24,14 +25,24 @@ import java.util.stream.Collectors;
  * @param checksum of the manifest list and all its manifests, when the snapshot was attached
  * @param ids what the table's name mapping said of the names that some file has without a field id
  * @param unbounded the fields for which some manifest has bounds that could hide rows
+ * @param hasDeletes whether the snapshot has delete files. Their rows count among {@code rows}.
+ * @param followed where workers look for the owner's later snapshots, if they are to
  */
 public record ManifestListPointer(
-        String path, String tableUuid, long rows, int checksum, Map<String, Integer> ids, Set<Integer> unbounded) {
+        String path,
+        String tableUuid,
+        long rows,
+        int checksum,
+        Map<String, Integer> ids,
+        Set<Integer> unbounded,
+        boolean hasDeletes,
+        @Nullable RestTable followed) {
     /** Among {@link #ids}, for a name that belongs to none of the table's fields. */
     public static final int NO_FIELD = -1;
 
     private static final Pattern FORM = Pattern.compile(
-            "(.+)#table=([^&/]*)&rows=(\\d{1,18})&crc32c=([0-9a-f]{8})(?:&ids=([^&/]*)&unbounded=([\\d,]*))?");
+            "(.+)#table=([^&/]*)&rows=(\\d{1,18})&crc32c=([0-9a-f]{8})(?:&ids=([^&/]*)&unbounded=([\\d,]*)"
+                    + "(&deletes)?(?:&follow=((?:[\\w.*+-]|%\\p{XDigit}{2})++))?)?");
     private static final Pattern ID_OF_NAME = Pattern.compile("((?:[\\w.*+-]|%\\p{XDigit}{2})*+):(-1|1?\\d{1,9})");
     private static final Pattern ID = Pattern.compile("1?\\d{1,9}");
 
@@ -64,23 +75,31 @@ public record ManifestListPointer(
                 Long.parseLong(parts.group(3)),
                 HexFormat.fromHexDigits(parts.group(4)),
                 ids,
-                unbounded));
+                unbounded,
+                parts.group(7) != null,
+                parts.group(8) == null ? null : RestTable.parse(URLDecoder.decode(parts.group(8), UTF_8))));
+    }
+
+    public ManifestListPointer following(@Nullable RestTable table) {
+        return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, table);
     }
 
     @Override
     public String toString() {
         String plain = path + "#table=" + tableUuid + "&rows=" + rows + "&crc32c="
                 + HexFormat.of().toHexDigits(checksum);
-        if (ids.isEmpty() && unbounded.isEmpty()) {
+        if (ids.isEmpty() && unbounded.isEmpty() && !hasDeletes && followed == null) {
             return plain;
         }
-        return "%s&ids=%s&unbounded=%s"
+        return "%s&ids=%s&unbounded=%s%s%s"
                 .formatted(
                         plain,
                         new TreeMap<>(ids)
                                 .entrySet().stream()
                                         .map(name -> URLEncoder.encode(name.getKey(), UTF_8) + ":" + name.getValue())
                                         .collect(joining(",")),
-                        unbounded.stream().sorted().map(String::valueOf).collect(joining(",")));
+                        unbounded.stream().sorted().map(String::valueOf).collect(joining(",")),
+                        hasDeletes ? "&deletes" : "",
+                        followed == null ? "" : "&follow=" + URLEncoder.encode(followed.toString(), UTF_8));
     }
 }

@@ -13,6 +13,7 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -90,7 +91,11 @@ public final class DeadRows {
     public RoaringBitmap mask(Table table, Source source, DataFile file) {
         RoaringBitmap mask = new RoaringBitmap();
         if (source.showsAttachedTable()) {
-            return mask;
+            return source.hasOwnersDeletes()
+                    ? stores.files(table, source)
+                            .ownersDeletes(Objects.requireNonNull(source.files().snapshot()), file)
+                            .clone()
+                    : mask;
         }
         for (DeadFile each : table.edits().ofOrigins()) {
             List<DeadFile> one = List.of(each);

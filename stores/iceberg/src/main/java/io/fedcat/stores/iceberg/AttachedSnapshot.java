@@ -5,10 +5,10 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
@@ -27,14 +27,16 @@ final class AttachedSnapshot {
                 : fromMetadata(io, attached.id(), Layout.resolve(root, attached.metadata()));
     }
 
-    static int checksum(FileIO io, String manifestList, List<Listing> listings) {
-        return MetadataChecksum.ofFiles(
-                io,
-                Stream.concat(
-                                Stream.of(manifestList),
-                                listings.stream()
-                                        .map(listing -> listing.manifest().path()))
-                        .toList());
+    static int checksum(FileIO io, org.apache.iceberg.Snapshot snapshot, List<Listing> listings) {
+        List<String> paths = new ArrayList<>(List.of(snapshot.manifestListLocation()));
+        listings.forEach(listing -> paths.add(listing.manifest().path()));
+        Listing.deleteManifests(io, snapshot).forEach(manifest -> paths.add(manifest.path()));
+        return MetadataChecksum.ofFiles(io, paths);
+    }
+
+    static org.apache.iceberg.Snapshot at(long id, ManifestListPointer pointer) {
+        byte[] json = Json.write(Map.of("snapshot-id", id, "timestamp-ms", 0, "manifest-list", pointer.path()));
+        return SnapshotParser.fromJson(new String(json, StandardCharsets.UTF_8));
     }
 
     /** The manifest list, or the metadata file, that the catalog names. */
@@ -47,13 +49,11 @@ final class AttachedSnapshot {
     }
 
     static List<Listing> fromManifestList(FileIO io, long id, ManifestListPointer pointer) {
-        byte[] json = Json.write(Map.of("snapshot-id", id, "timestamp-ms", 0, "manifest-list", pointer.path()));
-        // No reader needs the partition of a file, so the manifests are read as if they had none.
-        List<Listing> listings = Listing.of(
-                io,
-                SnapshotParser.fromJson(new String(json, StandardCharsets.UTF_8)),
-                specId -> PartitionSpec.unpartitioned());
-        if (checksum(io, pointer.path(), listings) != pointer.checksum()) {
+        org.apache.iceberg.Snapshot snapshot = at(id, pointer);
+        // No scan needs the partition of a file, so the manifests are read as if they had none.
+        List<Listing> listings =
+                Listing.of(io, snapshot, specId -> PartitionSpec.unpartitioned(), pointer.hasDeletes());
+        if (checksum(io, snapshot, listings) != pointer.checksum()) {
             throw new MissingDataException(
                     "expected %s and its manifests to be as they were when attached; found them changed"
                             .formatted(pointer.path()));

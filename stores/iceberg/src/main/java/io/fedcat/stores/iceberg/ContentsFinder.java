@@ -114,6 +114,8 @@ final class ContentsFinder {
                 .forEach((original, copy) -> paths.put(
                         original,
                         Objects.requireNonNull(files.get(copy.digest())).path())));
+        served.forEach(manifest ->
+                manifest.spellings().forEach((path, listed) -> paths.put(path, paths.getOrDefault(listed, listed))));
         List<ManifestCopy> manifests =
                 served.stream().map(manifest -> manifest.listing(files)).toList();
         Map<UUID, Stored> stored = manifestCopies.of(manifests, present, store, schemaId);

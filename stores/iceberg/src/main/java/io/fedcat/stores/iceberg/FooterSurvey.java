@@ -2,7 +2,8 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.model.schema.ScalarType;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -12,6 +13,7 @@ import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.MendedFooter;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +23,8 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -38,35 +42,66 @@ final class FooterSurvey {
     private final Set<Integer> unbounded = ConcurrentHashMap.newKeySet();
     private final Map<Integer, String> misfits = new ConcurrentHashMap<>();
 
+    private final NameMapping names;
+
+    /** The manifests of an earlier snapshot, whose files have been checked. */
+    private List<Listing> earlier = List.of();
+
     FooterSurvey(FileIO io, TableMetadata table) {
         this.io = io;
         this.columns = table.schema().columns();
         this.fields = columns.stream()
-                .flatMap(
-                        column -> IcebergTypes.toColumnType(column.type()).filter(ScalarType.class::isInstance).stream()
-                                .map(type -> new FileField(column.fieldId(), column.name(), type)))
+                .flatMap(column -> IcebergTypes.toColumnType(column.type()).stream()
+                        .map(type -> new FileField(column.fieldId(), column.name(), type)))
                 .toList();
         columns.forEach(column -> inEveryFile.add(column.fieldId()));
         String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         this.hasMapping = json != null;
         try {
-            if (json != null) {
-                NameMappingParser.fromJson(json).asMappedFields().fields().stream()
-                        .filter(field -> field.id() != null)
-                        .forEach(field -> field.names().forEach(name -> mapping.put(name, field.id())));
-            }
+            this.names = json == null ? NameMapping.of(List.of()) : NameMappingParser.fromJson(json);
+            names.asMappedFields().fields().stream()
+                    .filter(field -> field.id() != null)
+                    .forEach(field -> field.names().forEach(name -> mapping.put(name, field.id())));
         } catch (RuntimeException e) {
             throw new StoreException("could not read the property " + TableProperties.DEFAULT_NAME_MAPPING, e);
         }
     }
 
-    /** Compares the footer of each of a manifest's files with what the manifest says, and returns their rows. */
-    long check(Listing listing) {
+    /** Spares the files of an earlier snapshot under the same schema, unless the name mapping now says something else of them. */
+    void takeOver(ManifestListPointer found, List<Listing> listings) {
+        if (found.ids().entrySet().stream()
+                .allMatch(
+                        id -> id.getValue().equals(mapping.getOrDefault(id.getKey(), ManifestListPointer.NO_FIELD)))) {
+            ids.putAll(found.ids());
+            unbounded.addAll(found.unbounded());
+            earlier = listings;
+        }
+    }
+
+    /** Compares the footer of each file with what its manifest says, and returns their rows. */
+    long check(List<Listing> listings) {
+        Set<String> before =
+                earlier.stream().map(listing -> listing.manifest().path()).collect(Collectors.toSet());
+        Set<String> now =
+                listings.stream().map(listing -> listing.manifest().path()).collect(Collectors.toSet());
+        Set<String> relisted = earlier.stream()
+                .filter(listing -> !now.contains(listing.manifest().path()))
+                .flatMap(listing -> listing.bareFiles(DataFile::location).stream())
+                .collect(Collectors.toSet());
+        return listings.stream()
+                .mapToLong(listing ->
+                        before.contains(listing.manifest().path()) ? listing.countRows() : check(listing, relisted))
+                .sum();
+    }
+
+    private long check(Listing listing, Set<String> spared) {
         Set<Integer> partitioning = requireNonNull(
                         listing.specs().get(listing.manifest().partitionSpecId()))
                 .identitySourceIds();
         List<DataFile> files = listing.wholeFiles();
-        files.parallelStream().forEach(file -> check(file, partitioning));
+        files.parallelStream()
+                .filter(file -> !spared.contains(file.location()))
+                .forEach(file -> check(file, partitioning));
         return files.stream().mapToLong(DataFile::recordCount).sum();
     }
 
@@ -111,6 +146,7 @@ final class FooterSurvey {
                             .formatted(listed.location()));
         }
         inEveryFile.retainAll(present);
+        fields.forEach(field -> requireSameInnerNames(listed, field, footer.innerIdsOf(field.id())));
         unbounded.addAll(footer.unboundedIn(listed));
         // A name that the mapping lacks is no field's, which the footer alone could not know.
         fields.stream()
@@ -118,6 +154,32 @@ final class FooterSurvey {
                 .filter(id -> present.contains(id) && footer.misfits().containsKey(id))
                 .forEach(id -> misfits.putIfAbsent(
                         id, listed.location() + " has " + footer.misfits().get(id)));
+    }
+
+    /** Inner fields are read by their names, so none may have been renamed, or have taken the name of a dropped one. */
+    private void requireSameInnerNames(DataFile listed, FileField field, Map<List<String>, Integer> stored) {
+        Map<String, Integer> present = new HashMap<>();
+        listPaths("", field.type(), present);
+        stored.forEach((path, own) -> {
+            MappedField mapped = names.find(path);
+            Integer id = own == ManifestListPointer.NO_FIELD && mapped != null ? mapped.id() : own;
+            Integer namesake = present.get(
+                    "." + String.join(".", path.subList(1, path.size())).toLowerCase(Locale.ROOT));
+            if (namesake == null ? present.containsValue(id) : !namesake.equals(id)) {
+                misfits.putIfAbsent(
+                        field.id(),
+                        "%s has the field '%s', which has been renamed or replaced since"
+                                .formatted(listed.location(), String.join(".", path)));
+            }
+        });
+    }
+
+    private static void listPaths(String parent, ColumnType type, Map<String, Integer> ids) {
+        for (NestedType.Child child : type.children()) {
+            String path = parent + "." + child.name().toLowerCase(Locale.ROOT);
+            ids.put(path, child.id());
+            listPaths(path, child.type(), ids);
+        }
     }
 
     /** Refuses a file with fields that lack ids, unless all of Iceberg's readers take each field for the same column. */

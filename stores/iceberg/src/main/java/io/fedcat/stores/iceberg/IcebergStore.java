@@ -14,6 +14,7 @@ import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Seal;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
+import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
@@ -62,6 +63,7 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A file store that is an Iceberg table. A hand-off writes a manifest that belongs to no snapshot, so movers have
@@ -344,6 +346,16 @@ final class IcebergStore implements FileStore {
                         next(token, columns, stored).dropping(replaced, written, stored.droppedRows() + dropped.sum()),
                         stored.listings(),
                         -dropped.sum()));
+    }
+
+    @Override
+    public RoaringBitmap ownersDeletes(Snapshot attached, io.fedcat.stores.DataFile file) {
+        return new OwnersDeletes(io, layout, manifests, attachedFiles, attached).of(file);
+    }
+
+    @Override
+    public Optional<ExistingTable> inspectLater(Snapshot attached, String metadata) {
+        return new Inspection(io).after(attached, layout.resolve(metadata));
     }
 
     @Override

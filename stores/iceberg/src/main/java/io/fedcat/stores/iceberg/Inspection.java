@@ -3,7 +3,6 @@ package io.fedcat.stores.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
@@ -16,11 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that someone else's Iceberg table reads the same through fedcat as it does through Iceberg. */
 final class Inspection {
@@ -35,6 +36,35 @@ final class Inspection {
     ExistingTable of(String fileOrDirectory) {
         String path = fileOrDirectory.matches(".*\\.json(\\.gz)?") ? fileOrDirectory : currentMetadata(fileOrDirectory);
         TableMetadata table = StoredSnapshot.readMetadata(io, path);
+        return of(
+                path,
+                table,
+                new FooterSurvey(io, table),
+                OwnerTables.laterMetadata(io, path, table).orElse(null));
+    }
+
+    /** See {@link io.fedcat.stores.FileStore#inspectLater}. */
+    Optional<ExistingTable> after(io.fedcat.model.table.Snapshot attached, String path) {
+        TableMetadata table = StoredSnapshot.readMetadata(io, path);
+        ManifestListPointer before =
+                ManifestListPointer.parse(attached.metadata()).orElseThrow();
+        if (!before.tableUuid().equals(Objects.toString(table.uuid(), ""))) {
+            throw new StoreException(
+                    "expected %s to be of the Iceberg table that is attached; found another. Attach that with --replace"
+                            .formatted(path));
+        }
+        if (table.currentSnapshot() != null && table.currentSnapshot().snapshotId() == attached.id()) {
+            return Optional.empty();
+        }
+        FooterSurvey footers = new FooterSurvey(io, table);
+        Snapshot kept = table.snapshot(attached.id());
+        if (kept != null && Objects.equals(kept.schemaId(), table.currentSchemaId())) {
+            footers.takeOver(before, AttachedSnapshot.fromManifestList(io, attached.id(), before));
+        }
+        return Optional.of(of(path, table, footers, null).following(before.followed()));
+    }
+
+    private ExistingTable of(String path, TableMetadata table, FooterSurvey footers, @Nullable String laterMetadata) {
         String owner = table.properties().get(NextSnapshot.OWNER_PROPERTY);
         if (owner != null) {
             throw new StoreException(
@@ -46,19 +76,24 @@ final class Inspection {
                     "expected %s to have a current snapshot with a manifest list; found none, so there is nothing to attach"
                             .formatted(path));
         }
-        FooterSurvey footers = new FooterSurvey(io, table);
-        List<Listing> listings = Listing.of(io, snapshot, table::spec);
-        long rows = listings.stream().mapToLong(footers::check).sum();
+        List<Listing> listings = Listing.of(io, snapshot, table::spec, true);
+        long rows = footers.check(listings);
         String manifestList = snapshot.manifestListLocation();
         ManifestListPointer pointer = new ManifestListPointer(
                 manifestList,
                 Objects.toString(table.uuid(), ""),
                 rows,
-                AttachedSnapshot.checksum(io, manifestList, listings),
+                AttachedSnapshot.checksum(io, snapshot, listings),
                 footers.ids(),
-                footers.unbounded());
+                footers.unbounded(),
+                !Listing.deleteManifests(io, snapshot).isEmpty(),
+                null);
         // A reply that ended early would have given a checksum that no later reader can match.
         AttachedSnapshot.fromManifestList(io, snapshot.snapshotId(), pointer);
+        if (pointer.hasDeletes()) {
+            // It refuses what no reader could apply.
+            DeleteIndex unused = new DeleteIndex(io, UnaryOperator.identity(), snapshot.snapshotId(), pointer);
+        }
         return new ExistingTable(
                 table.location(),
                 snapshot.snapshotId(),
@@ -66,7 +101,7 @@ final class Inspection {
                 fields(table, footers),
                 ancestry(table),
                 OwnerTables.maintainedLocations(table),
-                OwnerTables.laterMetadata(io, path, table).orElse(null));
+                laterMetadata);
     }
 
     private static List<OwnerCommit> ancestry(TableMetadata table) {
@@ -86,9 +121,8 @@ final class Inspection {
                 throw new StoreException(
                         "expected no initial default, which would read as null; found one on " + field);
             }
-            ColumnType type = IcebergTypes.toColumnType(field.type())
-                    .filter(ScalarType.class::isInstance)
-                    .orElse(null);
+            ColumnType type = IcebergTypes.toColumnType(field.type()).orElse(null);
+
             fields.add(new ExistingField(
                     field.fieldId(),
                     field.name(),

@@ -42,13 +42,31 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
 
     /** The manifests of a snapshot, the newest first. */
     static List<Listing> of(FileIO io, Snapshot snapshot, IntFunction<PartitionSpec> specs) {
+        return of(io, snapshot, specs, false);
+    }
+
+    /** Those that list a delete file. */
+    static List<ManifestFile> deleteManifests(FileIO io, Snapshot snapshot) {
+        try {
+            return snapshot.deleteManifests(BoundedAvroIO.forKeeping(io)).stream()
+                    .filter(some -> some.hasAddedFiles() || some.hasExistingFiles())
+                    .toList();
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new MissingDataException("could not read the manifest list " + snapshot.manifestListLocation(), e);
+        }
+    }
+
+    /** @param mayHaveDeletes whether the caller applies the snapshot's delete files */
+    static List<Listing> of(FileIO io, Snapshot snapshot, IntFunction<PartitionSpec> specs, boolean mayHaveDeletes) {
         List<Listing> listings;
         FileIO bounded = BoundedAvroIO.forKeeping(io);
         try {
-            if (snapshot.deleteManifests(bounded).stream()
-                    .anyMatch(some -> some.hasAddedFiles() || some.hasExistingFiles())) {
-                throw new StoreException("expected no delete files in %s; found some. Rewrite its data files first."
-                        .formatted("snapshot " + snapshot.snapshotId()));
+            if (!mayHaveDeletes && !deleteManifests(io, snapshot).isEmpty()) {
+                throw new StoreException(
+                        "expected no delete files in snapshot %s; found some. Attach it with 'fedcat table attach-iceberg'"
+                                .formatted(snapshot.snapshotId()));
             }
             listings = snapshot.dataManifests(bounded).stream()
                     .map(manifest -> new Listing(

@@ -25,10 +25,10 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
 
     /** @param table whose dead rows are meant. It may be later than the base. */
     static Masks of(Stores stores, Table table, SnapshotContents.Base base, Cover cover) {
+        Map<String, RoaringBitmap> stored = ofAttached(stores, base);
         if (table.edits().dead().isEmpty()) {
-            return NONE;
+            return new Masks(stored, Map.of());
         }
-        Map<String, RoaringBitmap> stored = new ConcurrentHashMap<>();
         DeadSet dead = stores.deadRows().of(table);
         for (Source source : base.table().sources()) {
             if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
@@ -56,7 +56,7 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
     /** The masks of other cached files, in a cut with the same dead files. */
     Masks forCover(Stores stores, Table table, Cover cover) {
         if (table.edits().dead().isEmpty()) {
-            return NONE;
+            return new Masks(stored, Map.of());
         }
         Map<String, RoaringBitmap> masks = new ConcurrentHashMap<>();
         cover.pieces().parallelStream()
@@ -74,6 +74,22 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
         Map<String, RoaringBitmap> all = new HashMap<>(stored);
         all.putAll(cached);
         return all;
+    }
+
+    private static Map<String, RoaringBitmap> ofAttached(Stores stores, SnapshotContents.Base base) {
+        Map<String, RoaringBitmap> masks = new ConcurrentHashMap<>();
+        Table table = base.table();
+        for (Source source : table.sources()) {
+            if (source.hasOwnersDeletes()) {
+                Projection none = Projection.of(table, source, List.of());
+                stores.files(table, source).plan(source.files(), none, none, any -> true).toList().parallelStream()
+                        .forEach(file -> add(
+                                masks,
+                                base.copies().getOrDefault(file.path(), file.path()),
+                                stores.deadRows().mask(table, source, file)));
+            }
+        }
+        return masks;
     }
 
     private static void add(Map<String, RoaringBitmap> masks, String path, RoaringBitmap mask) {

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
@@ -74,6 +75,7 @@ final class Ranges {
     static boolean agrees(Schema schema, FileField field) {
         Type stored = schema.findType(field.id());
         return stored == null
+                || (stored.isNestedType() && field.type() instanceof NestedType)
                 || IcebergTypes.toColumnType(stored)
                         .filter(type -> type.equals(field.type()) || type.widensTo(field.type()))
                         .isPresent();

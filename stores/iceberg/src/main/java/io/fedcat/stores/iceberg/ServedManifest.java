@@ -33,6 +33,7 @@ import org.apache.iceberg.PartitionSpec;
  *
  * @param copies of those of its files that stock engines would misread, by their locations in the manifest
  * @param unbounded by the same, the fields for which it has bounds that could hide rows
+ * @param spellings the locations in the manifest that differ from the paths by which fedcat knows their files, by those paths
  */
 record ServedManifest(
         Listing listing,
@@ -40,7 +41,8 @@ record ServedManifest(
         long rows,
         List<FileField> fields,
         SortedMap<String, Copy> copies,
-        SortedMap<String, Set<Integer>> unbounded) {
+        SortedMap<String, Set<Integer>> unbounded,
+        Map<String, String> spellings) {
 
     /**
      * Empty if one of fedcat's own may be listed as it is.
@@ -62,7 +64,13 @@ record ServedManifest(
         return copies.isEmpty() && (fields.isEmpty() || !hasMisreadBounds(listing, fields))
                 ? Optional.empty()
                 : Optional.of(new ServedManifest(
-                        listing, entry.files(), entry.rows(), fields, new TreeMap<>(copies), new TreeMap<>()));
+                        listing,
+                        entry.files(),
+                        entry.rows(),
+                        fields,
+                        new TreeMap<>(copies),
+                        new TreeMap<>(),
+                        Map.of()));
     }
 
     /**
@@ -80,7 +88,11 @@ record ServedManifest(
             boolean forPolars) {
         Map<String, Copy> copies = new ConcurrentHashMap<>();
         Map<String, Set<Integer>> unbounded = new ConcurrentHashMap<>();
+        Map<String, String> spellings = new ConcurrentHashMap<>();
         listing.wholeFiles().parallelStream().forEach(listed -> {
+            if (!layout.resolve(listed.location()).equals(listed.location())) {
+                spellings.put(layout.resolve(listed.location()), listed.location());
+            }
             AttachedFile file = io.newInputFile(layout.resolve(listed.location()));
             if (file.footer().needsConversion()) {
                 copies.put(listed.location(), ConvertedCopy.of(io, file, ids));
@@ -98,7 +110,13 @@ record ServedManifest(
             }
         });
         return new ServedManifest(
-                listing, entry.files(), entry.rows(), io.fields(), new TreeMap<>(copies), new TreeMap<>(unbounded));
+                listing,
+                entry.files(),
+                entry.rows(),
+                io.fields(),
+                new TreeMap<>(copies),
+                new TreeMap<>(unbounded),
+                spellings);
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {

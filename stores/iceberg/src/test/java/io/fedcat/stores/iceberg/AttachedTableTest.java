@@ -42,8 +42,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -58,6 +60,7 @@ import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Conversions;
@@ -513,21 +516,107 @@ class AttachedTableTest {
     }
 
     @Test
-    void deleteFilesAreRefused() throws Exception {
+    void deleteFilesApplyByPartitionAndSequenceNumber() throws Exception {
         PlainIceberg theirs = partitionedTable(2);
+        DataFile eu = fourRows(theirs, "eu.parquet", "eu");
+        DataFile us = fourRows(theirs, "us.parquet", "us");
+        theirs.table().newAppend().appendFile(eu).appendFile(us).commit();
+        Fixture beforeDeletes = attach();
+        DataFile later = fourRows(theirs, "later.parquet", "eu");
         theirs.table()
                 .newRowDelta()
-                .addRows(theirs.file("a.parquet", "region=eu", "'eu' region, 700 id", FIELD_IDS))
-                .addDeletes(FileMetadata.deleteFileBuilder(theirs.table().spec())
-                        .ofEqualityDeletes(2)
-                        .withPath(directory + "/data/deletes.parquet")
-                        .withPartitionPath("region=eu")
-                        .withRecordCount(1)
-                        .withFileSizeInBytes(1)
+                .addRows(later)
+                .addDeletes(
+                        deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2).build())
+                .addDeletes(deletes(
+                                theirs,
+                                "'%s' file_path, 3::bigint pos".formatted(later.location()),
+                                "file_path: 2147483546, pos: 2147483545")
+                        .ofPositionDeletes()
                         .build())
                 .commit();
+        Fixture first = attach();
+        theirs.table().updateSchema().updateColumn("id", Types.LongType.get()).commit();
+        theirs.table().updateSpec().removeField("region").commit();
+        theirs.table()
+                .newRowDelta()
+                .addDeletes(deletes(theirs, "null::bigint id", "id: 2")
+                        .ofEqualityDeletes(2)
+                        .build())
+                .commit();
+        ExistingTable next = store(first)
+                .inspectLater(snapshotOf(first), theirs.current().metadataFileLocation())
+                .orElseThrow();
+        Snapshot last = new Snapshot(next.snapshotId(), next.pointer().toString(), 1);
 
-        assertRefused(directory.toString(), "delete files");
+        assertThat(masksOf(first, snapshotOf(first))).isEqualTo("eu {1}, later {3}, us {}");
+        assertThat(masksOf(first, last)).isEqualTo("eu {1,2}, later {2,3}, us {2}");
+        assertThat(masksOf(first, snapshotOf(first))).isEqualTo("eu {1}, later {3}, us {}");
+        assertThat(masksOf(first, snapshotOf(beforeDeletes))).isEqualTo("eu {}, us {}");
+        assertThat(store(first).inspectLater(last, theirs.current().metadataFileLocation()))
+                .isEmpty();
+    }
+
+    @Test
+    void aDeletionVectorIsAppliedAndALostOneFailsTheRead() throws Exception {
+        PlainIceberg theirs = partitionedTable(3);
+        DataFile file = fourRows(theirs, "eu.parquet", "eu");
+        theirs.table().newAppend().appendFile(file).commit();
+        Path puffin = directory.resolve("data/deletes.puffin");
+        BaseDVFileWriter vectors =
+                new BaseDVFileWriter(() -> theirs.io().newOutputFile(puffin.toString()), path -> null);
+        try (vectors) {
+            vectors.delete(file.location(), 2, theirs.table().spec(), file.partition());
+        }
+        theirs.table()
+                .newRowDelta()
+                .addDeletes(vectors.result().deleteFiles().get(0))
+                .commit();
+        Fixture events = attach();
+        Path aside = Files.move(puffin, directory.resolve("aside"));
+
+        assertThatThrownBy(() -> masksOf(events, snapshotOf(events))).hasMessageContaining("deletes.puffin");
+        Files.move(aside, puffin);
+        assertThat(masksOf(events, snapshotOf(events))).isEqualTo("eu {2}");
+    }
+
+    /** Their ids are 0, 1, null and 3. */
+    private static DataFile fourRows(PlainIceberg theirs, String name, String region) throws Exception {
+        return DataFiles.builder(theirs.table().spec())
+                .copy(theirs.file(
+                        name,
+                        "region=" + region,
+                        "'%s' region, nullif(range, 2)::int id FROM range(4)".formatted(region),
+                        FIELD_IDS))
+                .withRecordCount(4)
+                .build();
+    }
+
+    private static FileMetadata.Builder deletes(PlainIceberg theirs, String row, String ids) throws Exception {
+        DataFile file = theirs.file(
+                UUID.randomUUID() + ".parquet",
+                theirs.table().spec().isPartitioned() ? "region=eu" : "",
+                row,
+                ", FIELD_IDS {" + ids + "}");
+        return FileMetadata.deleteFileBuilder(theirs.table().spec())
+                .withPath(file.location())
+                .withPartition(file.partition())
+                .withRecordCount(1)
+                .withFileSizeInBytes(file.fileSizeInBytes());
+    }
+
+    private static Snapshot snapshotOf(Fixture events) {
+        return Objects.requireNonNull(events.source().files().snapshot());
+    }
+
+    private String masksOf(Fixture events, Snapshot snapshot) {
+        Fixture at = new Fixture(events.table().with(events.source().with(bounds(snapshot))));
+        return store(at)
+                .list(at.source().files(), at.only(), at.only())
+                .map(file -> file.path().replaceAll(".*/|\\.parquet", "") + " "
+                        + stores.deadRows().mask(at.table(), at.source(), file))
+                .sorted()
+                .collect(Collectors.joining(", "));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,13 +29,18 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.deletes.EqualityDeleteWriter;
+import org.apache.iceberg.deletes.PositionDelete;
+import org.apache.iceberg.deletes.PositionDeleteWriter;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of an Iceberg table that is attached as history. The owner uses Iceberg's own catalog and Parquet writer, knows
@@ -113,6 +119,40 @@ final class IcebergOwner implements AutoCloseable {
         files.add(file);
     }
 
+    /** Deletes the first file's second row by its position, and the last row by its key. Returns their keys. */
+    List<Long> deleteTwoRows() {
+        Schema key = table.schema().select(TableModel.KEY);
+        List<Long> deleted =
+                List.of(rows.remove(1).id(), rows.remove(rows.size() - 1).id());
+        try {
+            PositionDeleteWriter<Record> positions = deletesWriter().buildPositionWriter();
+            try (positions) {
+                positions.write(PositionDelete.<Record>create().set(files.get(0).location(), 1));
+            }
+            EqualityDeleteWriter<Record> keys = deletesWriter()
+                    .rowSchema(key)
+                    .createWriterFunc(GenericParquetWriter::create)
+                    .equalityFieldIds(key.columns().get(0).fieldId())
+                    .buildEqualityWriter();
+            try (keys) {
+                keys.write(GenericRecord.create(key).copy(TableModel.KEY, deleted.get(1)));
+            }
+            table.newRowDelta()
+                    .addDeletes(positions.toDeleteFile())
+                    .addDeletes(keys.toDeleteFile())
+                    .commit();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return deleted;
+    }
+
+    private Parquet.DeleteWriteBuilder deletesWriter() {
+        return Parquet.writeDeletes(
+                        io.newOutputFile(table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet")))
+                .withSpec(table.spec());
+    }
+
     /** Tags the current snapshot, so that it does not expire, and returns the current metadata file. */
     String tagForAttaching() {
         table.manageSnapshots()
@@ -187,10 +227,30 @@ final class IcebergOwner implements AutoCloseable {
     }
 
     private Record recordOf(Row row) {
-        Record record = GenericRecord.create(table.schema());
-        row.values()
-                .forEach((column, value) ->
-                        record.setField(column, value instanceof Instant time ? time.atOffset(ZoneOffset.UTC) : value));
+        return recordOf(row.values(), table.schema().asStruct());
+    }
+
+    private static Record recordOf(Map<?, ?> values, Types.StructType type) {
+        Record record = GenericRecord.create(type);
+        type.fields().forEach(field -> record.setField(field.name(), datum(values.get(field.name()), field.type())));
         return record;
+    }
+
+    private static @Nullable Object datum(@Nullable Object value, Type type) {
+        if (value instanceof List<?> elements) {
+            return elements.stream()
+                    .map(element -> datum(element, type.asListType().elementType()))
+                    .toList();
+        }
+        if (!(value instanceof Map<?, ?> entries)) {
+            return value instanceof Instant time ? time.atOffset(ZoneOffset.UTC) : value;
+        }
+        if (type.isStructType()) {
+            return recordOf(entries, type.asStructType());
+        }
+        Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+        entries.forEach(
+                (key, inner) -> map.put(key, datum(inner, type.asMapType().valueType())));
+        return map;
     }
 }

@@ -28,14 +28,17 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Types;
@@ -49,9 +52,9 @@ final class TestedTable implements AutoCloseable {
 
     /**
      * The front refuses attached UUIDs, and Trino fails on an attached float that has been widened. So the attached table of {@link
-     * Setup#BEHIND_THE_FRONT} lacks these columns.
+     * Setup#BEHIND_THE_FRONT} lacks these columns. It lacks the nested ones too, with which the front would show only copies of its files.
      */
-    private static final List<String> NOT_FOR_STOCK_ENGINES = List.of("uid", "rough");
+    private static final List<String> NOT_FOR_STOCK_ENGINES = List.of("uid", "rough", "route", "cargo");
 
     private static final int BATCH = 24;
     private static final int CORRECTIONS = 30;
@@ -284,13 +287,16 @@ final class TestedTable implements AutoCloseable {
     /** The front needs the ids of fedcat's own files. Otherwise the fields are in another order, so that the ids differ. */
     private List<Types.NestedField> schemaOfHistory(Setup setup) {
         boolean forFront = setup == Setup.BEHIND_THE_FRONT;
-        List<String> names =
-                forFront ? model.names() : model.names().stream().sorted().toList();
+        List<String> names = new ArrayList<>(model.columns().keySet());
+        if (!forFront) {
+            Collections.sort(names);
+        }
+        AtomicInteger innerIds = new AtomicInteger(200);
         return IntStream.range(0, names.size())
                 .mapToObj(i -> Types.NestedField.optional(
                         i + 1,
                         names.get(i),
-                        Types.fromPrimitiveString(model.type(names.get(i)).toString())))
+                        IcebergTypes.of(model.anyType(names.get(i)).numbered(innerIds::incrementAndGet))))
                 .toList();
     }
 
@@ -301,16 +307,14 @@ final class TestedTable implements AutoCloseable {
             List<Row> rows = Stream.generate(() -> generator.batch(model, FILES, BATCH))
                     .limit(2)
                     .flatMap(List::stream)
-                    .map(row -> model.nestedNames().stream()
-                            .reduce(row, (rest, nested) -> rest.with(nested, null), (one, other) -> other))
                     .map(row -> forFront ? fitForStockEngines(row) : row)
                     .toList();
             model = model.insert(rows);
             history.append(rows);
         }
+        history.deleteTwoRows().forEach(id -> model = model.delete(id));
         List<String> arguments = new ArrayList<>(List.of("table", "attach-iceberg", name, history.tagForAttaching()));
-        Stream.concat(absent.stream(), model.nestedNames().stream())
-                .forEach(column -> arguments.add("--absent=" + column));
+        absent.forEach(column -> arguments.add("--absent=" + column));
         fedcat.run(arguments.toArray(String[]::new));
     }
 

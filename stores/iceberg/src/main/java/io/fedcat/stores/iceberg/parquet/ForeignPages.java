@@ -15,7 +15,6 @@ import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +41,13 @@ final class ForeignPages {
         if (FooterCheck.contradictsItself(footer)) {
             throw new IOException("the footer gives a column two ids");
         }
-        List<SchemaElement> leaves = footer.leaves();
+        List<Integer> leaves = footer.topIds();
         for (RowGroup group : footer.metadata().getRow_groups()) {
             if (group.getColumnsSize() != leaves.size()) {
                 throw new IOException("a row group has other columns than the schema");
             }
             for (int column = 0; column < leaves.size(); column++) {
-                add(
-                        leaves.get(column).getField_id(),
-                        group.getColumns().get(column).getMeta_data(),
-                        footer.start());
+                add(leaves.get(column), group.getColumns().get(column).getMeta_data(), footer.start());
             }
         }
     }

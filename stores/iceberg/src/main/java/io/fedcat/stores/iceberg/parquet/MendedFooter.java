@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.Conversion;
 import io.fedcat.stores.attach.ManifestListPointer;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MendedFooter {
     /** No column has an id from here on, and Iceberg's own begin far above. */
-    private static final int FIRST_SPARE_ID = 2_100_000_000;
+    static final int FIRST_SPARE_ID = 2_100_000_000;
 
     private static final int INT96_BYTES = 12;
 
@@ -50,6 +51,7 @@ public final class MendedFooter {
     private final IdentityHashMap<TopField, StoredType> converted = new IdentityHashMap<>();
     private final Map<Integer, FooterBounds> bounds = new HashMap<>();
     private final Map<Integer, String> misfits = new LinkedHashMap<>();
+    private final Map<Integer, Map<List<String>, Integer>> innerIds = new HashMap<>();
     private boolean differs;
     private boolean hasTimeUnderItsName;
 
@@ -68,7 +70,9 @@ public final class MendedFooter {
         for (FileField field : fields) {
             int holders = byId.getOrDefault(field.id(), List.of()).size();
             TopField found = topById.get(field.id());
-            if (holders == 1 && found != null) {
+            if (holders == 1 && found != null && field.type() instanceof NestedType) {
+                mendNested(field, found);
+            } else if (holders == 1 && found != null) {
                 mend(field, found);
             } else if (holders > 0) {
                 misfits.put(field.id(), holders > 1 ? "two fields with its id" : "its field inside a struct");
@@ -88,10 +92,12 @@ public final class MendedFooter {
 
     /**
      * Whether another footer is not enough, so that DuckDB may read the file only for {@link ParquetReader}. Some values are stored otherwise than
-     * Iceberg says, or some bounds are unreliable: DuckDB also skips pages by the bounds in their headers.
+     * Iceberg says, or are nested under ids of the owner's, or some bounds are unreliable: DuckDB also skips pages by the bounds in their headers.
      */
     public boolean needsConversion() {
-        return !converted.isEmpty() || !bounds.values().stream().allMatch(FooterBounds::areReliable);
+        return !converted.isEmpty()
+                || !innerIds.isEmpty()
+                || !bounds.values().stream().allMatch(FooterBounds::areReliable);
     }
 
     /** See {@link FileField#isStoredUnderAnotherName}. The mended footer has that name, but does not differ for it alone. */
@@ -123,6 +129,11 @@ public final class MendedFooter {
     /** Of the other top-level fields, by their names. */
     public Map<String, Integer> ownIds() {
         return ownIds;
+    }
+
+    /** See {@link NestedFit#ids}. */
+    public Map<List<String>, Integer> innerIdsOf(int field) {
+        return innerIds.getOrDefault(field, Map.of());
     }
 
     /** Those of the fields for which the manifest's bounds could hide rows. */
@@ -213,6 +224,24 @@ public final class MendedFooter {
             }
         }
         return unknown;
+    }
+
+    private void mendNested(FileField field, TopField found) {
+        int place = top.indexOf(found);
+        String name = found.element().getName();
+        NestedFit fit = new NestedFit();
+        if (!fit.mend(StoredField.of(metadata).get(place), field.type(), List.of(name))) {
+            misfits.put(field.id(), "the field '%s' in another shape, or with other types inside".formatted(name));
+            return;
+        }
+        innerIds.put(field.id(), fit.ids());
+        differs = true;
+        for (RowGroup group : metadata.getRow_groups()) {
+            int end = place + 1 < top.size() ? top.get(place + 1).chunk() : group.getColumnsSize();
+            group.getColumns()
+                    .subList(found.chunk(), end)
+                    .forEach(chunk -> chunk.getMeta_data().unsetStatistics());
+        }
     }
 
     private void mend(FileField field, TopField found) {

@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -80,6 +81,21 @@ record ParquetFooter(long start, FileMetaData metadata, byte[] tail) {
     /** The fields that hold values, in the order of each row group's chunks. */
     List<SchemaElement> leaves() {
         return metadata.getSchema().stream().filter(SchemaElement::isSetType).toList();
+    }
+
+    /** For each of the {@link #leaves}, the id of the field at the top that it is or lies in. */
+    List<Integer> topIds() {
+        List<Integer> ids = new ArrayList<>();
+        int top = 0;
+        long inside = 0;
+        for (SchemaElement element : metadata.getSchema().stream().skip(1).toList()) {
+            top = inside == 0 ? element.getField_id() : top;
+            inside += Math.max(0, element.getNum_children()) - (inside == 0 ? 0 : 1);
+            if (element.isSetType()) {
+                ids.add(top);
+            }
+        }
+        return ids;
     }
 
     /** The chunks of one field, of which there are none if the file lacks it. */

@@ -138,30 +138,33 @@ record StoredField(SchemaElement element, List<StoredField> children) {
                     })
                     .toList();
         }
-        boolean wrapsElement = children.size() == 1
-                && !children.get(0).isRepeated()
-                && !List.of("array", parent.element.getName() + "_tuple").contains(element.getName());
-        return wrapsElement
+        return wrapsElementOf(parent)
                 ? entries.stream()
                         .map(entry -> ((Map<?, ?>) entry).values().iterator().next())
                         .toList()
                 : entries;
     }
 
+    boolean wrapsElementOf(StoredField list) {
+        return children.size() == 1
+                && !children.get(0).isRepeated()
+                && !List.of("array", list.element.getName() + "_tuple").contains(element.getName());
+    }
+
     private NestedType.Child asChild() {
         return new NestedType.Child(element.getField_id(), element.getName(), type());
     }
 
-    private boolean isRepeated() {
+    boolean isRepeated() {
         return element.getRepetition_type() == FieldRepetitionType.REPEATED;
     }
 
-    private boolean isList() {
+    boolean isList() {
         return element.getConverted_type() == ConvertedType.LIST
                 || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
     }
 
-    private boolean isListOrMap() {
+    boolean isListOrMap() {
         boolean isMap = element.getConverted_type() == ConvertedType.MAP
                 || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
                 || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());

@@ -1,0 +1,73 @@
+"""A table follows a lake that PyIceberg keeps changing behind a REST catalog, of which the test has a stand-in."""
+
+import http.server
+import json
+import os
+import threading
+import unittest
+from typing import Any
+
+import polars as pl
+import pyarrow as pa
+
+import rig
+
+SCHEMA = pa.schema({"id": pa.int64(), "route": pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())})})
+
+
+class Catalog(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        path = self.path.split("?")[0]
+        reply: Any = {"defaults": {}, "overrides": {"prefix": "w"}}
+        if self.path != "/v1/config?warehouse=a%20b":
+            name = path.removeprefix("/v1/w/namespaces/plain/tables/")
+            reply = {"metadata": {}, "metadata-location": rig.shared().plain.load_table(f"plain.{name}").metadata_location}
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(reply).encode())
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
+class LakeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.rig = rig.shared()
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Catalog)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.url = f"http://127.0.0.1:{server.server_port}"
+
+    def test_appends_and_deletes_arrive_and_a_pin_keeps_its_snapshot_or_fails(self) -> None:
+        owners = self.rig.plain.create_table("plain.lake", SCHEMA)
+        owners.append(rows(0, 1))
+        table = self.rig.create("lake", {"id": "long", "route": "struct<port: string, legs: list<long>>"})
+        self.rig.run("table", "attach-iceberg", table, "plain.lake", "--rest", self.url, "--warehouse", "a b", "--follow")
+        self.rig.ingest(table, rows(9).to_pylist())
+        self.compare(table, 0, 1, 9)
+        pinned, first_list = self.rig.catalog.cut(table).version, owners.current_snapshot().manifest_list
+
+        owners.append(rows(2, 3))
+        owners.delete("id = 1")
+        rig.until(lambda: self.rig.sql(f"SELECT sum(id) AS n FROM {table}") == [{"n": 14}], "the owner was not followed")
+        self.compare(table, 0, 2, 3, 9)
+        self.assertEqual(self.rig.run("sql", "--json", "--at", pinned, f"SELECT sum(id) AS n FROM {table}").strip(), '{"n":10}')
+
+        os.remove(first_list.removeprefix("file://"))
+        self.assertIn(os.path.basename(first_list), self.rig.attempt("sql", "--at", pinned, f"FROM {table}").stderr)
+        self.rig.run("verify", table)
+
+    def test_an_inner_field_that_its_owner_has_renamed_is_refused(self) -> None:
+        owners = self.rig.plain.create_table("plain.renamed", SCHEMA)
+        owners.append(rows(0))
+        owners.update_schema().rename_column("route.port", "harbour").commit()
+        table = self.rig.create("renamed", {"id": "long", "route": "struct<harbour: string, legs: list<int>>"})
+        self.assertIn("'route.port'", self.rig.attempt("table", "attach-iceberg", table, owners.metadata_location).stderr)
+
+    def compare(self, table: str, *ids: int) -> None:
+        loaded = self.rig.front.load_table(table)
+        for found in (self.rig.sql(f"FROM {table}"), loaded.scan().to_arrow().to_pylist(), pl.scan_iceberg(loaded).collect().to_dicts()):
+            self.assertCountEqual(found, rows(*ids).to_pylist())
+
+
+def rows(*ids: int) -> Any:
+    return pa.Table.from_pylist([{"id": i, "route": None if i == 3 else {"port": f"p{i}", "legs": [None] * i}} for i in ids], SCHEMA)

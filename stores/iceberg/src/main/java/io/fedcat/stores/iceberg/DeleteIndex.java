@@ -1,0 +1,192 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.row.Values;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.io.FileIO;
+
+/** Says which delete files of an attached snapshot apply to a data file, by the rules of Iceberg's specification. */
+final class DeleteIndex implements ManifestCache.Sized {
+    /** Every reader keeps these rows in its heap. */
+    private static final long MAX_EQUALITY_ROWS = 1_000_000;
+
+    private static final int HEAP_PER_FILE = 1000;
+    private static final int MOST_DIGITS = 38;
+
+    /**
+     * @param partition its spec's id and its values, or nothing if the spec has no fields
+     * @param keys the fields by which it names rows, each in its widest type. It has none if it names their positions.
+     */
+    record Delete(DeleteFile file, List<Object> partition, List<FileField> keys) {}
+
+    /** @param listed its path as the manifest spells it, and so as delete files do */
+    record Target(String listed, long sequenceNumber, List<Object> partition) {}
+
+    private final FileIO io;
+    private final Map<String, Target> targets = new HashMap<>();
+    private final Map<String, List<Delete>> byDataFile = new HashMap<>();
+    private final Map<List<Object>, List<Delete>> byPartition = new HashMap<>();
+    private long deleteFiles;
+    private long equalityRows;
+
+    DeleteIndex(FileIO io, UnaryOperator<String> resolve, long snapshotId, ManifestListPointer pointer) {
+        this.io = io;
+        for (Listing listing : AttachedSnapshot.fromManifestList(io, snapshotId, pointer)) {
+            PartitionSpec spec = specOf(listing.manifest());
+            for (Target target : new Listing(io, listing.manifest(), Map.of(spec.specId(), spec))
+                    .bareFiles(file -> new Target(file.location(), sequenceNumberOf(file), partitionOf(file, spec)))) {
+                if (targets.put(resolve.apply(target.listed()), target) != null) {
+                    throw new StoreException(
+                            "expected a snapshot with delete files to list each file once; found %s again"
+                                    .formatted(target.listed()));
+                }
+            }
+        }
+        Listing.deleteManifests(io, AttachedSnapshot.at(snapshotId, pointer)).forEach(this::add);
+    }
+
+    Target targetAt(String path) {
+        return Objects.requireNonNull(targets.get(path), path);
+    }
+
+    List<Delete> deletesOf(Target target) {
+        List<Delete> near = new ArrayList<>(byDataFile.getOrDefault(target.listed(), List.of()));
+        near.addAll(byPartition.getOrDefault(target.partition(), List.of()));
+        if (!target.partition().isEmpty()) {
+            near.addAll(byPartition.getOrDefault(List.of(), List.of()));
+        }
+        // Rows of a delete's own commit can be named only by their positions.
+        near.removeIf(delete -> sequenceNumberOf(delete.file())
+                < target.sequenceNumber() + (delete.keys().isEmpty() ? 0 : 1));
+        if (near.stream().anyMatch(delete -> delete.file().format() == FileFormat.PUFFIN)) {
+            near.removeIf(delete -> delete.keys().isEmpty() && delete.file().format() != FileFormat.PUFFIN);
+        }
+        return near;
+    }
+
+    @Override
+    public long heapBytes() {
+        return HEAP_PER_FILE * (targets.size() + deleteFiles);
+    }
+
+    private void add(ManifestFile manifest) {
+        PartitionSpec spec = specOf(manifest);
+        try (ManifestReader<DeleteFile> files =
+                ManifestFiles.readDeleteManifest(manifest, BoundedAvroIO.forKeeping(io), Map.of(spec.specId(), spec))) {
+            files.forEach(file -> add(file.copyWithoutStats(), spec));
+        } catch (StoreException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            throw new MissingDataException("could not read " + manifest.path(), e);
+        }
+    }
+
+    private void add(DeleteFile file, PartitionSpec spec) {
+        if (file.format() != FileFormat.PARQUET && file.format() != FileFormat.PUFFIN) {
+            throw new StoreException("expected delete files in Parquet, or deletion vectors; found " + file.location());
+        }
+        boolean byEquality = file.content() == FileContent.EQUALITY_DELETES;
+        equalityRows += byEquality ? file.recordCount() : 0;
+        if (equalityRows > MAX_EQUALITY_ROWS) {
+            throw new StoreException(
+                    "expected at most %d rows in equality delete files; found more. Have the owner compact the table"
+                            .formatted(MAX_EQUALITY_ROWS));
+        }
+        Delete delete = new Delete(
+                file,
+                partitionOf(file, spec),
+                byEquality
+                        ? file.equalityFieldIds().stream()
+                                .map(id -> keyOf(id, spec.schema(), file))
+                                .toList()
+                        : List.of());
+        deleteFiles++;
+        if (!byEquality && file.referencedDataFile() != null) {
+            byDataFile
+                    .computeIfAbsent(file.referencedDataFile(), path -> new ArrayList<>())
+                    .add(delete);
+        } else {
+            byPartition
+                    .computeIfAbsent(delete.partition(), partition -> new ArrayList<>())
+                    .add(delete);
+        }
+    }
+
+    /** A data file may be older or younger than a widening of the field. */
+    private static FileField keyOf(int id, Schema schema, DeleteFile file) {
+        ColumnType type = Optional.ofNullable(schema.asStruct().field(id))
+                .flatMap(field -> IcebergTypes.toColumnType(field.type()))
+                .filter(ScalarType.class::isInstance)
+                .orElseThrow(() -> new StoreException(
+                        "expected equality delete files to go by scalar columns; found the field %d in %s"
+                                .formatted(id, file.location())));
+        ColumnType widest = Stream.<ColumnType>of(
+                        ColumnType.of(ColumnType.Kind.LONG),
+                        ColumnType.of(ColumnType.Kind.DOUBLE),
+                        ColumnType.decimal(MOST_DIGITS, type.scale()))
+                .filter(type::widensTo)
+                .findAny()
+                .orElse(type);
+        return new FileField(id, "key_" + id, widest);
+    }
+
+    /** The table's own metadata may be gone, but each manifest has its spec. */
+    private PartitionSpec specOf(ManifestFile manifest) {
+        try {
+            Map<String, String> header = BoundedAvroIO.headerOf(io.newInputFile(manifest));
+            return PartitionSpecParser.fromJson(
+                    SchemaParser.fromJson(header.get("schema")),
+                    "{\"spec-id\":%s,\"fields\":%s}"
+                            .formatted(manifest.partitionSpecId(), header.get("partition-spec")));
+        } catch (IOException | RuntimeException e) {
+            throw new MissingDataException("could not read the schema and the partition spec of " + manifest.path(), e);
+        }
+    }
+
+    private static long sequenceNumberOf(ContentFile<?> file) {
+        return Objects.requireNonNull(file.dataSequenceNumber(), file.location());
+    }
+
+    private static List<Object> partitionOf(ContentFile<?> file, PartitionSpec spec) {
+        if (spec.isUnpartitioned()) {
+            return List.of();
+        }
+        List<Object> values = new ArrayList<>(List.of(spec.specId()));
+        for (int i = 0; i < spec.fields().size(); i++) {
+            values.add(
+                    Optional.ofNullable(file.partition().get(i, Object.class)).map(DeleteIndex::widenedText));
+        }
+        return values;
+    }
+
+    /** It stays the same when the partition's field is widened, and Iceberg reuses the value itself. */
+    private static String widenedText(Object value) {
+        return Values.text(value instanceof Float narrow ? Double.valueOf(narrow.doubleValue()) : value);
+    }
+}

@@ -1,0 +1,70 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.schema.ScalarType;
+import io.fedcat.stores.attach.ManifestListPointer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.parquet.format.SchemaElement;
+
+/** Judges another writer's group for a nested column. DuckDB reads it, and finds a struct's fields by their names, in any case. */
+final class NestedFit {
+    private final Map<List<String>, Integer> ids = new HashMap<>();
+
+    /** Of the inner fields that were met, by their paths as Iceberg names them. It is negative for a field that has none. */
+    Map<List<String>, Integer> ids() {
+        return ids;
+    }
+
+    /** Whether the field can be read as the type. It annotates the scalars inside as the type has them. */
+    boolean mend(StoredField stored, ColumnType type, List<String> path) {
+        if (stored.isRepeated()) {
+            return false;
+        }
+        if (type instanceof ScalarType) {
+            return stored.children().isEmpty() && mendScalar(stored.element(), type);
+        }
+        boolean isStruct = type instanceof NestedType.Struct;
+        if (stored.isListOrMap() ? isStruct || stored.isList() != (type instanceof NestedType.ListOf) : !isStruct) {
+            return false;
+        }
+        List<StoredField> inner =
+                isStruct ? stored.children() : stored.children().get(0).children();
+        if (!isStruct
+                && (inner.size() != type.children().size()
+                        || (stored.isList() && !stored.children().get(0).wrapsElementOf(stored)))) {
+            return false;
+        }
+        int matched = 0;
+        for (int i = 0; i < inner.size(); i++) {
+            SchemaElement element = inner.get(i).element();
+            String name = isStruct ? element.getName() : type.children().get(i).name();
+            List<String> own = Stream.concat(path.stream(), Stream.of(name)).toList();
+            ids.put(
+                    own,
+                    element.getField_id() < MendedFooter.FIRST_SPARE_ID
+                            ? element.getField_id()
+                            : ManifestListPointer.NO_FIELD);
+            for (NestedType.Child child : type.children()) {
+                if (child.name().equalsIgnoreCase(name)) {
+                    matched++;
+                    if (!mend(inner.get(i), child.type(), own)) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return matched > 0;
+    }
+
+    private static boolean mendScalar(SchemaElement element, ColumnType type) {
+        StoredType.Fit fit = StoredType.of(element.deepCopy()).fit(type);
+        if (fit == StoredType.Fit.RELABELLED) {
+            StoredType.of(element).relabel(new FileField(element.getField_id(), element.getName(), type));
+        }
+        return fit != StoredType.Fit.NONE && fit != StoredType.Fit.NANOS;
+    }
+}

@@ -1,0 +1,106 @@
+package io.fedcat.workers.follow;
+
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.attach.ColumnMatcher;
+import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.attach.RestCatalog;
+import io.fedcat.stores.attach.RestTable;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.TableClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an attached table to its owner's current snapshot. It reads its cut before it asks the owner's catalog, and its commit names that
+ * cut's schema. So a follower that was frozen cannot take the table back.
+ */
+public final class LakeFollower extends Worker {
+    public static final Duration DEFAULT_EVERY = Duration.ofSeconds(5);
+
+    private final TableClient catalog;
+    private final String source;
+    private @Nullable RestCatalog owners;
+
+    /** The last metadata file that had nothing new, with the snapshot that was attached then. */
+    private List<Object> unchanged = List.of();
+
+    public LakeFollower(WorkerContext context, String source, Duration every) {
+        super(context, every);
+        this.catalog = new TableClient(context);
+        this.source = source;
+    }
+
+    private static Optional<RestTable> followedBy(Source source) {
+        return Optional.of(source)
+                .filter(Source::showsAttachedTable)
+                .map(attached -> attached.files().snapshot())
+                .flatMap(snapshot -> ManifestListPointer.parse(snapshot.metadata()))
+                .map(ManifestListPointer::followed);
+    }
+
+    /** It parses nothing, so no table's definition can make it fail. */
+    public static boolean isNeededFor(Source source) {
+        return source.showsAttachedTable()
+                && !Snapshot.followedIn(Objects.requireNonNull(source.files().snapshot())
+                                .metadata())
+                        .isEmpty();
+    }
+
+    @Override
+    public boolean round() {
+        Table table = catalog.table();
+        RestTable followed =
+                table.find(source).flatMap(LakeFollower::followedBy).orElse(null);
+        if (followed == null) {
+            return false;
+        }
+        Stores stores = context.stores();
+        stores.allowedLocations().require(table.name(), source, followed.catalog());
+        if (owners == null || !owners.table().equals(followed)) {
+            owners = new RestCatalog(followed, stores.settings());
+        }
+        Snapshot attached = Objects.requireNonNull(table.source(source).files().snapshot());
+        String metadata = owners.currentMetadata();
+        if (unchanged.equals(List.of(metadata, attached))) {
+            return false;
+        }
+        Optional<ExistingTable> later =
+                stores.files(table, table.source(source)).inspectLater(attached, metadata);
+        if (later.isEmpty()) {
+            unchanged = List.of(metadata, attached);
+            return false;
+        }
+        return !replace(table, later.get());
+    }
+
+    /** Returns false if the table's definition has changed meanwhile. */
+    private boolean replace(Table table, ExistingTable later) {
+        context.stores().allowedLocations().require(table.name(), source, later.location());
+        SourceSpec spec = new ColumnMatcher(later, table, Map.of(), List.of()).asSource(source);
+        try {
+            catalog.save(
+                    List.of(AttachSource.replacing(table.name(), table.schema().id(), spec)));
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.SCHEMA_CHANGED) {
+                throw e;
+            }
+            return false;
+        }
+        context.report(Step.SAVED, source, 0, "followed its owner to snapshot " + later.snapshotId());
+        return true;
+    }
+}
