@@ -24,11 +24,13 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Secret;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
@@ -48,7 +50,9 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +85,28 @@ class AccessTest {
                         .map(Privilege::name)
                         .collect(joining(" ")))
                 .isEqualTo(allowed);
+    }
+
+    @Test
+    void aPoolMayFollowAnAttachedTableButNotChooseWhatIsFollowed() {
+        Identity pool = principal("pool", Privilege.POOL, "tidewater");
+        Identity writer = principal("writer", WRITE, "tidewater");
+        operate(attaching(1, "", false));
+        assertRefused(submit(pool, attaching(2, "&follow=a", true)), FORBIDDEN);
+        operate(attaching(2, "&follow=a", true));
+
+        assertRefused(submit(pool, attaching(3, "&follow=b", true)), FORBIDDEN);
+        assertRefused(submit(pool, attaching(3, "", true)), FORBIDDEN);
+        assertRefused(submit(writer, attaching(3, "&follow=a", true)), FORBIDDEN);
+        submit(pool, attaching(3, "&follow=a", true)).orThrow();
+    }
+
+    private Commit attaching(long snapshot, String ending, boolean replace) {
+        SourceSpec.ExistingSnapshot existing = new SourceSpec.ExistingSnapshot(
+                snapshot, "/lake/snap.avro#table=&rows=1&crc32c=00000000&ids=&unbounded=" + ending);
+        SourceSpec history =
+                new SourceSpec("history", SourceKind.FILES, "/lake", 0, LaneVector.EMPTY, existing, 0, Map.of());
+        return Commit.of("test", new AttachSource(EVENTS, f.schemaId(), history, false, LaneSet.NONE, replace));
     }
 
     @Test

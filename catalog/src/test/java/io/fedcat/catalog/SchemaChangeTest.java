@@ -10,6 +10,7 @@ import static io.fedcat.model.error.ErrorCode.BAD_MAPPING;
 import static io.fedcat.model.error.ErrorCode.SCHEMA_CHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
@@ -55,6 +56,33 @@ class SchemaChangeTest {
         f.save(f.alter(widen("pallets", "long"), widen("price", "decimal(12,2)"), add("weight")));
 
         inFlight.forEach(f::save);
+    }
+
+    @Test
+    void anAddedInnerFieldRefusesEarlierWorkAndNoInnerIdIsGivenTwice() {
+        f.save(f.alter(new SchemaEdit.Add("route", ColumnType.parse("struct<a: int>")), add("note")));
+        List<Change> inFlight = List.of(f.copy("log", 0, 10), f.copy("rows", 0, 5), f.correction(0, 7L));
+
+        f.save(f.alter(widen("route", "struct<a: int, b: int>")));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        inFlight.forEach(work -> f.refuse(SCHEMA_CHANGED, work, "'route'"));
+        f.refuse(BAD_MAPPING, f.alter(new SchemaEdit.Remap("route", "files", "5")), "inner fields");
+        assertThat(f.table().schema().column("route").innerIds()).containsExactly(1_700_000_007, 1_700_000_008);
+        f.save(f.alter(new SchemaEdit.Drop("route"), new SchemaEdit.Add("route", ColumnType.parse("list<int>"))));
+        assertThat(f.table().schema().column("route").innerIds()).containsExactly(1_700_000_010);
+    }
+
+    @Test
+    void onlyATableWithANestedColumnNeedsTheLevelThatBroughtThem() {
+        Change adding = f.alter(new SchemaEdit.Add("stops", ColumnType.parse("list<int>")));
+        assertThat(adding.level()).isEqualTo(FormatLevel.LEVEL_12);
+
+        f.save(adding);
+        assertThat(f.table().level()).isEqualTo(FormatLevel.LEVEL_12);
+
+        f.save(f.alter(new SchemaEdit.Drop("stops")));
+        assertThat(f.table().level()).isEqualTo(FormatLevel.OLDEST);
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -101,6 +102,7 @@ class StockEnginesLongIT {
                 steps.get();
                 checkLookupsByUuid(client, stores, dir, s3.location() + "/keys");
                 checkDeadRows(client, stores, dir, s3.location() + "/edited");
+                checkNestedColumns(client, stores, dir, s3.location() + "/nested");
                 checkAValueThatDoesNotFit(client, stores, dir, s3.location() + "/misfits");
                 checkWhatEnginesWouldMisread(client, stores, dir, s3.location() + "/zeros");
             }
@@ -400,6 +402,51 @@ class StockEnginesLongIT {
     /** It lets a query of a table with a -0.0 through. */
     private static String hintFor(StockEngine engine) {
         return engine.toString().equals("iceberg-flink") ? " /*+ OPTIONS('split-lookback'='10') */" : "";
+    }
+
+    private void checkNestedColumns(FedcatClient client, Stores stores, Path dir, String files) throws Exception {
+        TableName name = TableName.parse("port.routes");
+        List<ColumnSpec> columns = List.of(new ColumnSpec(
+                "route",
+                ColumnType.parse("struct<n: long, legs: list<struct<km: int>>, fees: map<string, long>>"),
+                false));
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                name,
+                                columns,
+                                List.of(
+                                        SourceSpec.log(
+                                                "log", dir.resolve("nested").toString(), 1),
+                                        SourceSpec.files("files", files)))))
+                .join()
+                .orThrow();
+        Ingester log = new Ingester(WorkerContext.of(client, stores, name, "test"), "log");
+        // Spark counts a list's elements from 0, and the others from 1.
+        log.write(LongStream.range(0, 1000)
+                .mapToObj(n -> Map.of(
+                        "route",
+                        n % 2 == 0
+                                ? "{}"
+                                : "{'n': @, 'legs': [{'km': @}, {'km': @}, null], 'fees': {'z': null, 'a': 2}}"
+                                        .replace('\'', '"')
+                                        .replace("@", Long.toString(n))))
+                .toList());
+        Table before = client.cut(name).join().table();
+        ColumnType wider =
+                NestedType.withField(columns.get(0).type(), List.of("legs", "stay"), ColumnType.parse("int"));
+        client.submit(Commit.of(
+                        "test", new Alter(name, before.schema().id(), List.of(new SchemaEdit.Widen("route", wider)))))
+                .join()
+                .orThrow();
+        log.write(List.of(Map.of(), Map.of("route", Map.of("legs", List.of(Map.of("stay", 7), Map.of("stay", 7))))));
+
+        onAll(engine -> assertThat(
+                        numbers(
+                                engine.run(
+                                        "SELECT count(*), sum(r.route.n), sum(r.route.legs[1].km), sum(r.route.fees['a']), sum(r.route.legs[1].stay) FROM fedcat.port.routes r")))
+                .as("what %s made of nested values", engine)
+                .isEqualTo(numbers(1002, 250_000, 250_000, 1000, 7)));
     }
 
     private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort)

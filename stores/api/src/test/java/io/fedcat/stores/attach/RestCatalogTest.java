@@ -1,0 +1,86 @@
+package io.fedcat.stores.attach;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.stores.StoreSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RestCatalogTest {
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final String url = "http://localhost:" + server.getAddress().getPort() + "/api";
+    private final AtomicInteger validToken = new AtomicInteger();
+
+    RestCatalogTest() throws IOException {
+        server.createContext("/api", this::answer);
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void aTokenIsFetchedAndFetchedAgainOnceItHasExpired() {
+        RestCatalog catalog = catalogOf("a.b.c d", Map.of("credential", "me:s&t"));
+
+        assertThat(catalog.currentMetadata()).isEqualTo("/lake/7.json");
+        validToken.incrementAndGet();
+        assertThat(catalog.currentMetadata()).isEqualTo("/lake/7.json");
+    }
+
+    @Test
+    void aRefusalSaysWhy() {
+        assertThatThrownBy(catalogOf("a.b", Map.of())::currentMetadata).hasMessageContainingAll("401", "'token'");
+        assertThatThrownBy(catalogOf("a.b", Map.of("token", "0"))::currentMetadata)
+                .hasMessageContaining("No such table");
+        assertThatThrownBy(() -> new RestTable("http://me:secret@localhost", "", "a.b"))
+                .hasMessageContaining("without a user")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void aPointerKeepsWhatIsFollowed() {
+        ManifestListPointer pointer = new ManifestListPointer(
+                "/lake/snap.avro", "u", 1, 2, Map.of(), Set.of(), true, new RestTable(url, "s3://w?&table=x", "a.b"));
+
+        assertThat(ManifestListPointer.parse(pointer.toString())).contains(pointer);
+    }
+
+    private RestCatalog catalogOf(String name, Map<String, String> settings) {
+        return new RestCatalog(new RestTable(url, "", name), new StoreSettings(Map.of(url, settings)));
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getRawPath();
+        if (new String(exchange.getRequestBody().readAllBytes(), UTF_8).endsWith("&client_id=me&client_secret=s%26t")) {
+            reply(exchange, 200, Map.of("access_token", validToken.toString()));
+        } else if (!("Bearer " + validToken).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+            reply(exchange, 401, Map.of());
+        } else if (path.equals("/api/v1/config")) {
+            reply(exchange, 200, Map.of("defaults", Map.of("prefix", "other"), "overrides", Map.of("prefix", "p")));
+        } else if (path.equals("/api/v1/p/namespaces/a%1Fb/tables/c%20d")) {
+            reply(exchange, 200, Map.of("metadata-location", "/lake/7.json"));
+        } else {
+            reply(exchange, 404, Map.of("error", Map.of("message", "No such table")));
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, Object body) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(Json.write(body));
+        exchange.close();
+    }
+}
