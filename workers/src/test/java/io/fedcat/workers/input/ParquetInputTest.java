@@ -111,8 +111,12 @@ class ParquetInputTest {
     }
 
     @Test
-    void aColumnThatIsNestedOrThereTwiceIsRefusedByName() {
-        assertThatThrownBy(() -> read(sample("nested"))).hasMessageContainingAll("'tags'", "a list");
+    void aListIsRead() throws IOException {
+        assertThat(read(sample("nested"))).asString().contains("tags=[");
+    }
+
+    @Test
+    void aColumnThatIsThereTwiceIsRefusedByName() {
         assertThatThrownBy(() -> read(sample("twice"))).hasMessageContaining("one column 'id'");
     }
 
