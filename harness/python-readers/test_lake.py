@@ -12,7 +12,7 @@ import pyarrow as pa
 
 import rig
 
-SCHEMA = pa.schema({"id": pa.int64(), "route": pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())})})
+SCHEMA = pa.schema({"id": pa.int64(), "route": pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())}), "seals": pa.list_(pa.int64())})
 
 
 class Catalog(http.server.BaseHTTPRequestHandler):
@@ -40,7 +40,7 @@ class LakeTest(unittest.TestCase):
     def test_appends_and_deletes_arrive_and_a_pin_keeps_its_snapshot_or_fails(self) -> None:
         owners = self.rig.plain.create_table("plain.lake", SCHEMA)
         owners.append(rows(0, 1))
-        table = self.rig.create("lake", {"id": "long", "route": "struct<port: string, legs: list<long>>"})
+        table = self.rig.create("lake", {"id": "long", "route": "struct<port: string, legs: list<long>>", "seals": "list<long>"})
         self.rig.run("table", "attach-iceberg", table, "plain.lake", "--rest", self.url, "--warehouse", "a b", "--follow")
         self.rig.ingest(table, rows(9).to_pylist())
         self.compare(table, 0, 1, 9)
@@ -70,4 +70,5 @@ class LakeTest(unittest.TestCase):
 
 
 def rows(*ids: int) -> Any:
-    return pa.Table.from_pylist([{"id": i, "route": None if i == 3 else {"port": f"p{i}", "legs": [None] * i}} for i in ids], SCHEMA)
+    values = [{"id": i, "route": None if i == 3 else {"port": f"p{i}", "legs": [None] * i}, "seals": [i] * i} for i in ids]
+    return pa.Table.from_pylist(values, SCHEMA)

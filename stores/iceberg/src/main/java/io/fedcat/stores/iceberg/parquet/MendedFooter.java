@@ -117,6 +117,7 @@ public final class MendedFooter {
     public Set<Integer> fieldIds() {
         return metadata.getSchema().stream()
                 .skip(1)
+                .filter(SchemaElement::isSetField_id)
                 .map(SchemaElement::getField_id)
                 .collect(Collectors.toSet());
     }

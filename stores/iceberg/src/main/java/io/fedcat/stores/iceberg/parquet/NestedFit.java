@@ -38,6 +38,10 @@ final class NestedFit {
                         || (stored.isList() && !stored.children().get(0).wrapsElementOf(stored)))) {
             return false;
         }
+        if (!isStruct) {
+            // DuckDB would take this id for that of the list or the map, and read the column as null.
+            stored.children().get(0).element().unsetField_id();
+        }
         int matched = 0;
         for (int i = 0; i < inner.size(); i++) {
             SchemaElement element = inner.get(i).element();
