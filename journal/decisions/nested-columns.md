@@ -27,3 +27,18 @@ Inner leaves have no statistics. Maps with float keys are refused, since engines
 - PyIceberg 0.11.1 turns a null list of structs into an empty one: `ArrowProjectionVisitor.list` rebuilds it without its nulls. It does so for a plain table too, and no layout avoids it. `test_nested.py` will notice a fix.
 - DuckDB casts structs by name and drops the rest, so `UPDATE` would have lost a misspelt field. Statements now fit nested values as an ingest does.
 - Its driver gives a nested timestamp only in the JVM's zone. `fedcat sql` and the server's runners now run in UTC.
+- It takes the id of a list's repeated group for the list's own. A mended footer gave every group an id, so an attached list read as null, while a struct was right.
+
+## What it costs
+
+One thread decoded 300,000 new JSON records of six values, wrote them as one Parquet file and read that. Cells are nanoseconds of its processor time for a row: the median of nine rounds, in each of three processes
+that took turns. The host was heavily loaded.
+
+| | Decode | Write | Read |
+|---|--:|--:|--:|
+| Flat, before 098bf63e | 691, 663, 555 | 214, 216, 208 | 164, 141, 163 |
+| Flat, at 098bf63e | 551, 599, 658 | 207, 218, 242 | 158, 163, 161 |
+| Four of the values in a list of one struct | 2,415, 2,458, 2,295 | 299, 297, 287 | 234, 241, 237 |
+
+Flat tables differ by no more than the runs do. Nested JSON decodes at a quarter of the flat rate, which is its roofline: the text is passed over, parsed into objects, fitted into others, and only then set.
+Setting the children straight from the parser, as `JsonShortcut` does for columns, has not been tried.
