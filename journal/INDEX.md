@@ -113,6 +113,7 @@
 | [Checking that a log is still the log that was published](decisions/checking-a-log.md) | 2027-01-05 | decided |  |
 | [Lost writes and damage in row stores](decisions/lost-writes-in-row-stores.md) | 2027-01-05 | decided |  |
 | [A bad record is published dead](decisions/bad-records.md) | 2027-01-08 | in use |  |
+| [An attached table follows its owner](decisions/a-living-lake.md) | 2027-01-08 | in use |  |
 | [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
 | [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
 | [Struct, list and map columns](decisions/nested-columns.md) | 2027-01-08 | in use |  |

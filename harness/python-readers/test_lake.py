@@ -12,7 +12,8 @@ import pyarrow as pa
 
 import rig
 
-SCHEMA = pa.schema({"id": pa.int64(), "route": pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())}), "seals": pa.list_(pa.int64())})
+ROUTE = pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())})
+SCHEMA = pa.schema({"id": pa.int64(), "route": ROUTE, "seals": pa.list_(pa.int64())})
 
 
 class Catalog(http.server.BaseHTTPRequestHandler):

@@ -15,7 +15,8 @@ A table with position deletes was refused, and no column could read a nested fie
 | A new change that moves only the snapshot | It would keep the schema id, but needs a rule, an encoding, a delta and retention of its own |
 | **A worker commits the existing `AttachSource` with `replace`** | Chosen. Its compare-and-swap on the schema id is all the fencing that it needs |
 
-The price is a new schema id for each of the owner's commits, so a statement or an alter in flight runs again or is refused. The address rides in the snapshot's pointer, as `&follow=`, so backups and replicas needed no change.
+The price is a new schema id for each of the owner's commits, so a statement or an alter in flight runs again or is refused. Worse, and noticed late: the front keeps its copies of attached files by schema id, so it makes them all again.
+Keeping them by their digests needs a collector that knows which are in use, and is not built. The address rides in the snapshot's pointer, as `&follow=`, so backups and replicas needed no change.
 The follower reads only the footers of new files, unless the schema or the name mapping has changed, or the attached snapshot has expired.
 
 Iceberg's `RESTCatalog` would bring an HTTP library into both plugins, and lets the server's configuration choose the `FileIO` class. Two GETs and the grant of a token are written by hand instead.

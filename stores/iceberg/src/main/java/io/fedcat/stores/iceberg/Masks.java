@@ -21,7 +21,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param stored of the base's files, which change only with the dead files
  */
 record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cached) {
-    static final Masks NONE = new Masks(Map.of(), Map.of());
 
     /** @param table whose dead rows are meant. It may be later than the base. */
     static Masks of(Stores stores, Table table, SnapshotContents.Base base, Cover cover) {
