@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.claim.LaneSet;
@@ -158,6 +161,16 @@ class EditTest {
         f.save(new DetachSource(EVENTS, f.schemaId(), "log", true));
         f.save(edit(1, 0, 0), attach("again", "/log", LaneSet.of(1)));
         f.refuse(ErrorCode.SOURCE_EXISTS, attach("log", "/other", LaneSet.NONE), "never used");
+    }
+
+    @Test
+    void aKeyedTableTakesNoPublishWithoutAnEdit() {
+        List<SourceSpec> sources =
+                List.of(SourceSpec.log("log", "/keyed", 4), SourceSpec.files("files", "/keyed-files"));
+        f.save(new DropTable(EVENTS, f.schemaId()));
+        f.save(new CreateTable(EVENTS, Fixture.COLUMNS, sources, new UpsertSpec(List.of(), null, 0)));
+
+        f.refuse(ErrorCode.CLAIM_MISMATCH, f.publication("log", 0, 10), "an edit earlier in the commit");
     }
 
     @Test
