@@ -41,6 +41,9 @@ At 10 µs a commit that is 3 to 6 s after the load, and at the floor of 2.4 µs 
 
 Those renewals are of neighbouring tokens, which suits the tree best. Pauses for each commit did not differ beyond the noise. A third of that mix are hand-offs, which must first build the table again, so they pay back part of the gain.
 
+A sole voter loaded the Estate's million tables on four cores, without a record of its classes, in 9.4, 8.4 and 8.2 s before, and 6.4, 7.7 and 6.7 s after, in turn.
+That snapshot has no `PublishedTable`, so the gain is of 1 and 3. A restart of a million under load was not run.
+
 `estate-restarts.json` with its faults at 2 and 21 s, `--warmup 8 --duration 45 --backups --node-cores 4`, heaps of 12 GiB, JDK 17, on an EPYC of 32 cores. Three runs each, in turn, with all four changes; 3 and 4 were not timed apart there.
 Our time limit ended the first run of each before its report. No answer was wrong.
 
@@ -56,6 +59,8 @@ Our time limit ended the first run of each before its report. No answer was wron
 
 The last three rows differ mostly because the old voter was still catching up when the second fault came. The cuts' p99 was 700 to 2,500 ms in all runs.
 
+`fedcat torture --idle-tables 60000 --seconds 60 --seed 3` found no violation in 7 faults. `ReleasedRulesTest` gives the released digests through the new forms.
+
 ## Not built
 
 | Way | Why not |
@@ -69,4 +74,5 @@ The last three rows differ mostly because the old voter was still catching up wh
 
 - We expected about 7 s once the cores were free. The catch-up still takes 9 to 13 s, and we have no profile of the new one. Pauses are 6 to 10% of it.
 - An emptied voter has no entry yet when it starts, so it does not count as behind, and opens its port at once. It gained little.
+- Sharing the rule's function was not enough. Keyed tables added a rule to the general path at the same time, and for five minutes the short path passed it over. `PublishedTable.of` must decline a table whose publishes depend on more than the log.
 - The first cold cut from a `PublishedTable` built a packed table for each reader. A test that compares instances found that, and it now writes straight into the reply.
