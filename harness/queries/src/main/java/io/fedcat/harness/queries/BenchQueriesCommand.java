@@ -7,6 +7,7 @@ import io.fedcat.harness.queries.scans.S3Benchmark;
 import io.fedcat.harness.queries.scans.ScansBenchmark;
 import io.fedcat.harness.queries.tidewater.LogToFilesBenchmark;
 import io.fedcat.harness.queries.tidewater.TidewaterBenchmark;
+import io.fedcat.harness.queries.tidewater.UpsertsBenchmark;
 import picocli.CommandLine.Command;
 
 /** {@code fedcat bench-queries}. Each subcommand is a {@link Benchmark}. */
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "BENCHMARK",
         subcommands = {
             TidewaterBenchmark.class,
+            UpsertsBenchmark.class,
             LogToFilesBenchmark.class,
             ScansBenchmark.class,
             S3Benchmark.class,

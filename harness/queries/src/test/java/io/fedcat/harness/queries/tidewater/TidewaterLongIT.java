@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +22,14 @@ class TidewaterLongIT {
     private static final String SMALL =
             "tidewater --fedcat ../../bin/fedcat --events 1000 --inserts 100 --corrections 5"
                     + " --load-tables 2 --probes 0.5 --leave 1 --retention 600 --warm-up 5 --seconds 45 ";
+
+    @Test
+    void aKeyedTableAnswersRightlyBeforeAndAfterItsPoolIsKilled(@TempDir Path dir) {
+        String small =
+                "upserts --fedcat ../../bin/fedcat --keys 16000 --upserts 2000 --warm-up 1 --seconds 3 --dir " + dir;
+        assertThat(new CommandLine(new BenchQueriesCommand()).execute(small.split(" ", -1)))
+                .isZero();
+    }
 
     @ParameterizedTest
     @ValueSource(
