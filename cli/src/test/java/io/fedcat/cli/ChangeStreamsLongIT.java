@@ -15,6 +15,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.Values;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -226,7 +227,9 @@ class ChangeStreamsLongIT extends OnOneNode {
                 .toList();
         Map<String, String> rows = new TreeMap<>();
         for (Row row : TableScan.of(table).select(columns).rows(stores).toList()) {
-            String text = row.values().stream().map(String::valueOf).collect(Collectors.joining(" "));
+            String text = row.values().stream()
+                    .map(value -> value == null ? "null" : Values.text(value))
+                    .collect(Collectors.joining(" "));
             assertThat(rows.put(String.valueOf(row.get(0)), text))
                     .as("another row with the key %s", row.get(0))
                     .isNull();
