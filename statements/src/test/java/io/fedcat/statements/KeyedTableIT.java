@@ -140,6 +140,11 @@ class KeyedTableIT {
             send("{\"id\":2,\"status\":\"c\"}", delete(2, 9));
             assertThat(rows()).containsExactly("1:b");
         }
+        String[] stream = {"{\"id\":3,\"status\":\"stale\"}", put(3, 4, "latest")};
+        send(stream);
+        statements.execute("DELETE FROM port.loads WHERE id = 3");
+        send(stream);
+        assertThat(rows()).containsExactly("1:b", "3:latest");
     }
 
     @Test

@@ -155,9 +155,10 @@ public final class Resolution {
         if (!order.isKnown()) {
             return false;
         }
-        // A replay may have brought a record without an order back, which its delete must then remove again.
-        boolean deletesAgain = deletes && live != null && !live.order().isKnown() && !live.wasWrittenByAnEdit();
-        if (!deletesAgain && (isBuried(order, index.grave(key)) || isBuried(order, gravesByKey.get(key)))) {
+        // A replay may have brought a record without an order back, which the later ones must then replace and delete
+        // again.
+        boolean isBack = live != null && !live.order().isKnown() && !live.wasWrittenByAnEdit();
+        if (!isBack && (isBuried(order, index.grave(key)) || isBuried(order, gravesByKey.get(key)))) {
             return true;
         }
         int comparison = live == null ? 1 : order.compareTo(live.order());

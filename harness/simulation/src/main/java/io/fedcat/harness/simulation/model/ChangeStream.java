@@ -47,13 +47,12 @@ public final class ChangeStream implements Write {
         Long order = event.order;
         Long held = next.orderOf(id);
         Map<String, Object> row = next.byName(next.rows().getOrDefault(id, Map.of()));
-        boolean deletesAgain = event.deletes
-                && held == null
+        boolean isBack = held == null
                 && lanes.values().stream().flatMap(List::stream).anyMatch(any -> any.cells.areShownBy(row));
         // After a restore the lanes may come in another order. A record that loses then has been taken in all the same.
         next.statuses().add(String.valueOf(event.cells.values().get(Column.STATUS)));
         if (order != null
-                && ((!deletesAgain && order <= next.graves().getOrDefault(id, 0L)) || (held != null && order < held))) {
+                && ((!isBack && order <= next.graves().getOrDefault(id, 0L)) || (held != null && order < held))) {
             return;
         }
         if (event.deletes) {
