@@ -19,6 +19,8 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.workers.turn.Activity;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,7 +55,7 @@ record LiveRows(Stores stores, TableScan scan) {
     }
 
     void forAll(Consumer<Batch> action) {
-        splits().parallelStream().forEach(split -> read(split, action));
+        readAll(splits(), action);
     }
 
     /** Passes on the rows with these origins. It begins with the newest rows, and ends once it has found all. */
@@ -71,12 +73,11 @@ record LiveRows(Stores stores, TableScan scan) {
                 .toList();
         AtomicLong missing = new AtomicLong(wanted.size());
         for (int from = 0; from < likely.size() && missing.get() > 0; from = 2 * from + 1) {
-            likely.subList(from, Math.min(likely.size(), 2 * from + 1)).parallelStream()
-                    .forEach(split -> read(split, batch -> {
-                        Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));
-                        missing.addAndGet(-found.size());
-                        action.accept(found);
-                    }));
+            readAll(likely.subList(from, Math.min(likely.size(), 2 * from + 1)), batch -> {
+                Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));
+                missing.addAndGet(-found.size());
+                action.accept(found);
+            });
         }
     }
 
@@ -96,11 +97,19 @@ record LiveRows(Stores stores, TableScan scan) {
         }
     }
 
+    /** The threads take the largest splits first. Their progress is the caller's, who would otherwise lose its claims while it waits. */
+    private void readAll(List<Split> splits, Consumer<Batch> action) {
+        Activity caller = Activity.ofThisThread();
+        Queue<Split> waiting = new ConcurrentLinkedQueue<>(splits.stream()
+                .sorted(Comparator.comparingLong(Split::mostRows).reversed())
+                .toList());
+        splits.parallelStream().forEach(any -> read(waiting.remove(), action.andThen(batch -> caller.step())));
+    }
+
     private void read(Split split, Consumer<Batch> action) {
         try (BatchReader batches = scan.batches(stores, split)) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
                 action.accept(batch);
-                Activity.ofThisThread().step();
             }
         }
     }
