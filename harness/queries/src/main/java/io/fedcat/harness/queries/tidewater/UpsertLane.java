@@ -30,7 +30,7 @@ final class UpsertLane {
         if (position >= seqByKey.length) {
             double even = new SplittableRandom(position * COUNT + lane).nextDouble();
             // The prime spreads the popular keys over all files.
-            key = (long) (even * even * even * even * seqByKey.length) * 1_000_000_007L % seqByKey.length;
+            key = ((long) (even * even * even * even * seqByKey.length)) * 1_000_000_007L % seqByKey.length;
         }
         return key * COUNT + lane;
     }
