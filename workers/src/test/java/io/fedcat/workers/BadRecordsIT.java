@@ -9,7 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.bad.BadRecord;
+import io.fedcat.stores.bad.BadRecordFiles;
+import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.bad.KeptBadRecords;
+import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
@@ -117,6 +122,25 @@ class BadRecordsIT extends OnOneTable {
         shipments.expectApplied(deletion);
         assertThat(steps).containsOnlyOnce(Step.STAGED);
         assertSound();
+    }
+
+    @Test
+    void noFileKeepsTheRecordsOfALaneThatIsNotPublished() {
+        Table table = shipments.table();
+        SettingAside bad = new SettingAside(shipments.stores(), table, LOG, 1);
+        RawRecord raw = new RawRecord(null, new byte[1 << 20], List.of(), -1);
+        List<Origin> origins =
+                IntStream.range(0, 10).mapToObj(i -> new Origin(LOG, i % 2, i)).toList();
+        origins.forEach(origin -> bad.add(new BadRecord(origin, "bad", raw)));
+
+        assertThat(bad.saveOnly(lane -> lane == 0).size()).isEqualTo(5);
+        BadRecordFiles files =
+                shipments.stores().files(table, table.source(FILES)).badRecords();
+        assertThat(files.names().stream()
+                        .flatMap(name -> files.read(name).stream())
+                        .map(BadRecord::origin))
+                .containsExactlyInAnyOrderElementsOf(
+                        origins.stream().filter(origin -> origin.lane() == 0).toList());
     }
 
     private void append(List<String> values) {

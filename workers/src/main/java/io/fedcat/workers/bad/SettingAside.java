@@ -16,6 +16,7 @@ import io.fedcat.stores.row.Origin;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -68,6 +69,24 @@ public final class SettingAside implements Undecodable {
             write(take());
         }
         return origins.build();
+    }
+
+    /** As {@link #save()}, for a commit that publishes only these lanes. A file that also had others' records could not be erased. */
+    public DeadSet saveOnly(IntPredicate lanes) {
+        DeadSet all = save();
+        DeadSet wanted = all.inLanes(lanes);
+        if (wanted.size() < all.size()) {
+            SettingAside again = new SettingAside(stores, table, log, token);
+            written.stream()
+                    .flatMap(name -> store().badRecords().read(name).stream())
+                    .filter(record -> wanted.contains(record.origin()))
+                    .forEach(again::add);
+            again.save();
+            abandon();
+            written.clear();
+            written.addAll(again.written);
+        }
+        return wanted;
     }
 
     /** For a commit that was refused. */

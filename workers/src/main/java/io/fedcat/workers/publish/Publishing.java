@@ -274,7 +274,7 @@ final class Publishing implements AutoCloseable {
     }
 
     private Optional<Edit> editOf(Table table, Decoding.Screen screen) {
-        DeadSet bad = screen.bad().save().inLanes(lane -> !screen.stopped().containsKey(lane));
+        DeadSet bad = screen.bad().saveOnly(lane -> !screen.stopped().containsKey(lane));
         return bad.isEmpty() ? Optional.empty() : Optional.of(screening.edit(table, bad));
     }
 

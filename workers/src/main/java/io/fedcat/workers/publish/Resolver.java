@@ -147,8 +147,7 @@ final class Resolver {
             Resolution resolution = new Resolution(table, table.source(log.name()), changes.format(), keys);
             grown.forEach(range -> resolution.add(range, changes.read(range)));
             DeadSet setAside = attempt.bad
-                    .save()
-                    .inLanes(lane -> !stops.containsKey(lane))
+                    .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
             Edit edit = resolution.stage(context.stores(), editing.token(), setAside);
             Publish publish = new Publish(
