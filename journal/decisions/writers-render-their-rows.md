@@ -32,6 +32,34 @@ A mover out of a row store now takes whole cached files too. It chooses them aga
 
 The search for keys outside the row store hashes the columns' own bits into a bitmap, and builds a row only for the 1 in 128 that pass.
 
+## Measurements
+
+a645135f and 527f9a0a ran in turn on 32 cores. The second has other work too, and the changes here were not timed one by one. Every answer was right.
+The host was short of cores in the first pair: the old run did not end within our 120 s, and the new one waited 196 s for cores, against 1 to 7 s in the next three.
+
+```sh
+bin/fedcat bench-queries tidewater --minio MINIO --corrections 10000 --queries 5 --warm-up 20 --seconds 15
+```
+
+| | Old, runs 2 and 3 | New, runs 1 to 3 |
+|---|--:|--:|
+| `loadTable`, p99 ms | 261, 165 | 5,086, 41, 49 |
+| From an acknowledgement to an answer, p99 ms | 9,586, 1,858 | 16,347, 1,095, 783 |
+| A count, median ms | 228, 119 | 187, 45, 46 |
+| Corrections saved a second, of 10,000 | 8,874, 8,729 | 8,677, 9,973, 9,709 |
+| A batch of them, median ms | 717, 534 | 998, 430, 467 |
+| PostgreSQL, s a million events | 11.4, 11.9 | 3.2, 3.6, 4.1 |
+| The SQL server, the same | 24.4, 20.2 | 20.9, 11.5, 11.7 |
+| The front, the same | 4.0, 4.1 | 3.7, 2.4, 2.9 |
+
+The writes to PostgreSQL did not change, so two thirds of its cost were the readers. That is the likely reason why it had risen from 2.6 to 6.0 once queries and fronts kept up.
+These runs are too short for a row to leave the row store. One run of `--route rows` at 400,000 a second was cut off by our 120 s before it reported, so that rate is still unmeasured.
+
+`fedcat correct` of 10,000 random keys in SQLite, beside 5 million rows in files, ran three times in turn on four busy cores. It took 13.0, 12.3 and 12.2 processor seconds without the bitmap, and 10.4, 10.7 and 10.5 with it.
+With `--source`, which reads no file, it took 7.8, and for keys that were in the files 15.9. Random keys still make it read every key of the table.
+
+A day of 10,000 rows a second is 10,800 cached files. With so many made-up entries, choosing a cut's cover took 15 to 17 ms, and planning a round 7. A new collector's count of those rows should take 150 s in PostgreSQL, and was not run.
+
 ## Not built
 
 - **A correction in a large, old file still costs a copy of that file,** by the renderer and by each front. To cost only its own size it needs a file of corrected rows, a bitmap in place of `Cover.Piece`'s ranges,

@@ -244,8 +244,10 @@ class CollectorIT {
                 .sum();
     }
 
+    /** Not the cache's, which stay for minutes longer. */
     private long parquetFiles() {
         return filesIn(FILES).stream()
+                .filter(file -> !file.toString().contains("/cache/files/"))
                 .filter(file -> file.toString().endsWith(".parquet"))
                 .count();
     }
