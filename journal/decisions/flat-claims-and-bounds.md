@@ -60,6 +60,11 @@ Our time limit ended the first run of each before its report. No answer was wron
 The last three rows differ mostly because the old voter was still catching up when the second fault came. The cuts' p99 was 700 to 2,500 ms in all runs.
 
 `fedcat torture --idle-tables 60000 --seconds 60 --seed 3` found no violation in 7 faults. `ReleasedRulesTest` gives the released digests through the new forms.
+`harness/promises/local.py --seed 5 --seconds 90 --idle-tables 25000 --replicas 0` passed, with 51,673 calls and 38 faults. A first try with a replica ended before any fault, since its ballast and 20,000 idle tables were `over_budget`.
+
+`commits.json` on nodes of 2 cores, in turn on a shared host, 6 s each: `3e28f9b0` saved 19,068, 16,978 and 41,330 hand-offs a second, and this code 40,837 and 47,205 after a first run that our time limit ended.
+All were void, since the generator sent late, and the host's load differed. The last pair is the fairest, so twice the release is still missed. That workload has no publishes.
+`million-writers.json` and `estate-million.json` have still not been run. Making their tables takes four minutes, and the generator took 23 GB.
 
 ## Not built
 
