@@ -61,12 +61,7 @@ public record SourceSpec(
             Limits.text(
                     "a metadata file",
                     metadata,
-                    describesFields(metadata) ? Limits.ATTACHED_SNAPSHOT_LENGTH : Limits.TEXT_LENGTH);
-        }
-
-        /** Readers of level 11 would take such a text for the name of a file. */
-        public static boolean describesFields(String metadata) {
-            return metadata.contains("&ids=");
+                    Snapshot.describesFields(metadata) ? Limits.ATTACHED_SNAPSHOT_LENGTH : Limits.TEXT_LENGTH);
         }
     }
 
@@ -126,7 +121,7 @@ public record SourceSpec(
         if (badRecords != null) {
             return FormatLevel.LEVEL_12;
         }
-        return snapshot != null && ExistingSnapshot.describesFields(snapshot.metadata())
+        return snapshot != null && Snapshot.describesFields(snapshot.metadata())
                 ? FormatLevel.LEVEL_12
                 : mapping.values().stream().map(LogField::levelOf).reduce(FormatLevel.OLDEST, FormatLevel::max);
     }

@@ -1,7 +1,6 @@
 package io.fedcat.model.table;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.fedcat.model.change.SourceSpec;
 
 /**
  * A file store's snapshot pointer.
@@ -25,10 +24,15 @@ public record Snapshot(long id, String metadata, long schemaId) {
         return metadata.indexOf("&deletes", metadata.lastIndexOf('/')) >= 0;
     }
 
+    /** Readers of level 11 would take such a text for the name of a file. */
+    public static boolean describesFields(String metadata) {
+        return metadata.contains("&ids=");
+    }
+
     /** Where workers look for the later snapshots of an attached table, still encoded. It is empty if they do not. */
     public static String followedIn(String metadata) {
         int start = metadata.indexOf("&follow=", metadata.lastIndexOf('/'));
-        return start < 0 || !SourceSpec.ExistingSnapshot.describesFields(metadata) ? "" : metadata.substring(start);
+        return start < 0 || !describesFields(metadata) ? "" : metadata.substring(start);
     }
 
     /**

@@ -1,7 +1,6 @@
 package io.fedcat.model.table;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
@@ -136,7 +135,7 @@ public record Source(
     boolean hasDescribedSnapshot() {
         return bounds instanceof FileBounds files
                 && files.snapshot() != null
-                && SourceSpec.ExistingSnapshot.describesFields(files.snapshot().metadata());
+                && Snapshot.describesFields(files.snapshot().metadata());
     }
 
     /** Whether the bounds name nothing that could be looked for in the store: no file, no position and no revision. */
