@@ -51,6 +51,9 @@ A time limit ended that run before its verdict on the answers. It also ended the
 **`nice` was taken out again;** it is in the commit "Run SQL at a lower priority than the machine's workers". On 20 cores that others used too, a count then took 21 s at the median, so a killed pool hid events for 28 s.
 `loadTable` took at most 1.2 s there, and again every hand-off took whole files.
 
+The final build ran twice at 250,000 events and 2 queries a second, on those 20 cores. While the producers were on time, **a killed pool hid events for 2.2 s**, the last request over its target came after 12.8 s,
+and `loadTable` had a p99 of 43 ms. While the machine's load was about 80, and events took 34 s even before the fault, a frozen pool hid them for 25 s. No answer was wrong.
+
 A round's fetching, decoding, encoding and two PUTs still run in turn, so catching up is slow. Overlapping them is the next thing to try.
 
 ## Log to files, against Iceberg's sink

@@ -252,6 +252,10 @@ class EditorIT extends OnOneTable {
             try (Turn unsaved = Turn.await(shipments.context("editor"), FILES, ClaimKind.EDIT, LaneSet.NONE)) {
                 Table table = unsaved.table();
                 RowChanges.Builder changes = new RowChanges.Builder(table, table.changedAt());
+                if (status.equals("newer")) {
+                    // It gives the next row another origin than the older one has.
+                    changes.add(Arrays.asList(998L, "first", 1));
+                }
                 changes.add(Arrays.asList(999L, status, 1));
                 StagedEdit.of(
                         shipments.stores(),
@@ -266,7 +270,7 @@ class EditorIT extends OnOneTable {
         Exported exported = afterLosingAFile();
 
         assertThat(exported.rows("missing"))
-                .hasSize(11)
+                .hasSize(12)
                 .extracting(row -> row.get("status"))
                 .contains("newer");
         assertThat(exported.rows("other")).extracting(row -> row.get("status")).containsExactly("older");
