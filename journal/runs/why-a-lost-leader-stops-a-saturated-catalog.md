@@ -53,3 +53,21 @@ In a profile of one overloaded node, cuts of several steps took 40% of the event
 
 It now copies them too. One thread, without a socket, answered requests for one wide table and 63 cold ones out of 50,000. Old and new ran in turn, and wrote as many bytes.
 Each took **157, 176 and 123 µs** of processor time before, and **52, 56 and 59** after. That is the best case: only a third to a half of the Estate's cuts are of packed tables.
+
+## Two faults on a machine of its own
+
+The Estate's full rates, but 40,000 tables, on three nodes of 4 cores with JDK 17, G1, 12 GiB and backups, on a VM with 32 cores of an AMD EPYC. After 7 s of warm-up, the window was 25 s.
+The leader was frozen for 5 s at 6 s, and killed at 21 s. No reshuffle followed a fault. The builds ran in turn, in this order. † marks a void run. **No cut failed,** and no answer was wrong.
+
+| Build | Each second's cut p99 in the first five, ms | Overall p99 | No cut for: frozen; killed | No commit for | The host withheld, core seconds |
+|---|--:|--:|--:|--:|--:|
+| a645135f | not ended within our limit of 130 s | | | | 261 |
+| da91f3be† | 243 to 512 | 815 | 32; 27 | 1,371; 199 | 210 |
+| a645135f | 196 to 299 | 586 | 27; 29 | 639; 349 | 129 |
+| da91f3be† | 129 to 403 | 1,114 | 50; 63 | 1,033; 432 | 149 |
+| a645135f† | 204 to 313 | 815 | 48; 27 | 587; 403 | 81 |
+| da91f3be | 174 to 240 | 819 | 51; 23 | 489; 378 | 112 |
+
+**The new build shows no gain here, and may be worse under faults.** In its two void runs a write waited for over 5 s, which none did in the old build's. We cannot tell that from the host's noise.
+Its followers stood after 51 to 115 ms. The gaps in cuts are shorter still, probably because saturated nodes have a queue of confirmed cuts to send; the longest waits were 1.5 to 2.8 s.
+No second's p99 was near 10 ms. The whole of `estate-faults.json` has still not run on such a machine.
