@@ -191,6 +191,7 @@
 | [Measuring on busy hosts](runs/busy-hosts.md) | 2027-01-05 | past |  |
 | [The check of the promises misjudged two runs](runs/the-check-of-the-promises-misjudged-two-runs.md) | 2027-01-07 | past |  |
 | [The promise check at 147daedd](runs/promise-check-at-147daedd.md) | 2027-01-08 | past |  |
+| [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 
 ## Runs: workers
 
