@@ -58,3 +58,7 @@ That check compares an answer only with the widest earlier one of its version. H
 - **Writers of a row store:** 44 ingests and corrections, by command and by inbox, of which 13 were killed as a cached file appeared. Only one of those was a correction. The SQL server and the front were right after each.
 - **Single cases:** setting aside in mid-life, a relocation with and without the bad records, a log with bad records attached under another name, `--new-from` on a local log, three overlapping ingests into Kafka,
   a salvage of a keyed table that had lost a file and its log's first records, and the refusal of one with a lost dead file.
+
+## The same history, judged again
+
+`check.py` now compares each batch of an answer with the first answer of that version that covered the batch. The history of seed 787800 then has no violation, and all 13 planted errors are reported. The run itself was not repeated.
