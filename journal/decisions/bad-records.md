@@ -25,6 +25,8 @@ A lane that waits does so from the start of its fetch and not from the record, s
 
 - I took the publisher for the only one that publishes a log. A salvage does too, up to the log's end, and now screens. I found that by reading, after a failure of the simulation whose cause I did not trace to the end.
 - The simulation's step first switched the setting on in the middle of a history. A restore can undo that, as it does any change of a definition. A third of the histories now have it from the start.
+  That failure, seed 0 at 8c140e0b, has since been traced: it restored a backup from before the switch, so the bad record rightly failed a query.
+  The other histories therefore switch it on midway again, and get bad records unless they have such a backup.
 
 ## What was run
 

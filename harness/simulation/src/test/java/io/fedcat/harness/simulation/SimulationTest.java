@@ -38,6 +38,8 @@ class SimulationTest {
                         "restores that passed",
                         "salvages",
                         "snapshots of a busy front",
+                        "sweeps",
+                        "bad records",
                         "later rows sought",
                         "discards");
     }

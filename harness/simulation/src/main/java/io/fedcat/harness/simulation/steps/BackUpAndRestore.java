@@ -25,6 +25,9 @@ final class BackUpAndRestore implements Step {
         if (world.damage().hasBeenSince(0) && world.dice().oneIn(5)) {
             laterRows.exportAndPerhapsDiscard(world);
         } else if (usable.isEmpty() || world.dice().between(1, 5) <= 3) {
+            if (!world.sourceOf(SourceKind.LOG).setsAside()) {
+                world.damage().backUpBeforeSettingAside();
+            }
             backups.take(world);
         } else {
             restore(

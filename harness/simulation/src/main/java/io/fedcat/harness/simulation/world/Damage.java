@@ -3,6 +3,7 @@ package io.fedcat.harness.simulation.world;
 /** Whether the stores may lack what the catalog says, because one of them or the catalog has gone back. Queries may then fail. */
 public final class Damage {
     private boolean edited;
+    private boolean backedUpBeforeSettingAside;
     private boolean present;
     private long mendedAtVersion;
     private int times;
@@ -44,6 +45,15 @@ public final class Damage {
 
     public boolean hasBeenSince(int mark) {
         return times > mark;
+    }
+
+    public void backUpBeforeSettingAside() {
+        backedUpBeforeSettingAside = true;
+    }
+
+    /** If so, no record may be bad: after a restore it would rightly fail queries. */
+    public boolean mayUndoSettingAside() {
+        return backedUpBeforeSettingAside;
     }
 
     public void editsBegin() {
