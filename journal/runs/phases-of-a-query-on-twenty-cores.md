@@ -1,6 +1,6 @@
 # A query's phases on twenty busy cores
 
-Date: 2027-01-08. Area: queries. Status: measured.
+Date: 2027-01-08. Area: queries. Status: past.
 
 Two runs of `bench-queries tidewater --load-tables 10 --queries 5 --warm-up 20 --seconds 25`, at 400,000 events a second, with [seals](../decisions/cheap-checks-of-copies.md) and the row store's segments. Each runner logged its phases through a throwaway patch.
 **The host was overloaded:** the producers were up to 11 and 15 s late, and the five queries' medians were 1.6 to 2.8 s, mostly in the queue. So these are no figures for the targets, and show only where time goes. None of 3,961 answers was wrong.
