@@ -523,6 +523,7 @@
 | [A login or a compressed batch could fill the heap](bugs/stores/a-login-or-a-compressed-batch-could-fill-the-heap.md) | 2027-01-07 | open | E47 |
 | [Verify passed an empty lane that had lost writes](bugs/stores/verify-passed-an-empty-lane-that-had-lost-writes.md) | 2027-01-07 | fixed | N215 |
 | [`verify` never counted a topic again](bugs/stores/verify-never-counted-a-topic-again.md) | 2027-01-07 | fixed | B49 |
+| [A field that an owner had dropped from a struct still showed](bugs/stores/a-dropped-inner-field-still-showed.md) | 2027-01-08 | fixed |  |
 | [A local log that had gone back, and was still short, passed its mark](bugs/stores/a-short-log-passed-its-mark.md) | 2027-01-08 | fixed |  |
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |

@@ -64,6 +64,15 @@ class LakeTest(unittest.TestCase):
         table = self.rig.create("renamed", {"id": "long", "route": "struct<harbour: string, legs: list<int>>"})
         self.assertIn("'route.port'", self.rig.attempt("table", "attach-iceberg", table, owners.metadata_location).stderr)
 
+    def test_an_inner_field_that_its_owner_has_dropped_is_null(self) -> None:
+        owners = self.rig.plain.create_table("plain.dropped", SCHEMA)
+        owners.append(rows(1))
+        owners.update_schema().delete_column("route.port").commit()
+        table = self.rig.create("dropped", {"id": "long", "route": "struct<port: string, legs: list<int>>"})
+        self.rig.run("table", "attach-iceberg", table, owners.metadata_location)
+        for found in (self.rig.sql(f"FROM {table}"), self.rig.front.load_table(table).scan().to_arrow().to_pylist()):
+            self.assertEqual(found, [{"id": 1, "route": {"port": None, "legs": [None]}}])
+
     def compare(self, table: str, *ids: int) -> None:
         loaded = self.rig.front.load_table(table)
         for found in (self.rig.sql(f"FROM {table}"), loaded.scan().to_arrow().to_pylist(), pl.scan_iceberg(loaded).collect().to_dicts()):

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param tableUuid of the Iceberg table. Field ids mean the same only within one table.
  * @param rows in the snapshot. They can still be compared with a later snapshot's once this one has expired.
  * @param checksum of the manifest list and all its manifests, when the snapshot was attached
- * @param ids what the table's name mapping said of the names that some file has without a field id
+ * @param ids what the table's name mapping said of the names that some file has without a field id. The {@linkplain #innerName inner
+ *     fields} that some file has, and the owner has dropped, are among them.
  * @param unbounded the fields for which some manifest has bounds that could hide rows
  * @param hasDeletes whether the snapshot has delete files. Their rows count among {@code rows}.
  * @param followed where workers look for the owner's later snapshots, if they are to
@@ -49,6 +51,15 @@ public record ManifestListPointer(
     public ManifestListPointer {
         ids = Map.copyOf(ids);
         unbounded = Set.copyOf(unbounded);
+    }
+
+    /**
+     * The name among {@link #ids} of a field inside a nested one.
+     *
+     * @param path in a file, from the name that the top-level field has there
+     */
+    public static String innerName(int topField, List<String> path) {
+        return topField + "\0" + String.join("\0", path.subList(1, path.size()));
     }
 
     /** Empty if the text names a metadata file. */

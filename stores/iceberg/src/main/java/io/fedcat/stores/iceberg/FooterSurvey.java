@@ -156,7 +156,7 @@ final class FooterSurvey {
                         id, listed.location() + " has " + footer.misfits().get(id)));
     }
 
-    /** Inner fields are read by their names, so none may have been renamed, or have taken the name of a dropped one. */
+    /** Inner fields are read by their names, so none may have been renamed, or have taken the name of a dropped one, and readers must know the dropped ones. */
     private void requireSameInnerNames(DataFile listed, FileField field, Map<List<String>, Integer> stored) {
         Map<String, Integer> present = new HashMap<>();
         listPaths("", field.type(), present);
@@ -170,6 +170,8 @@ final class FooterSurvey {
                         field.id(),
                         "%s has the field '%s', which has been renamed or replaced since"
                                 .formatted(listed.location(), String.join(".", path)));
+            } else if (namesake == null) {
+                ids.put(ManifestListPointer.innerName(field.id(), path), ManifestListPointer.NO_FIELD);
             }
         });
     }

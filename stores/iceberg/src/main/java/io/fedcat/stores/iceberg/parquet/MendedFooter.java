@@ -71,7 +71,7 @@ public final class MendedFooter {
             int holders = byId.getOrDefault(field.id(), List.of()).size();
             TopField found = topById.get(field.id());
             if (holders == 1 && found != null && field.type() instanceof NestedType) {
-                mendNested(field, found);
+                mendNested(field, found, ids);
             } else if (holders == 1 && found != null) {
                 mend(field, found);
             } else if (holders > 0) {
@@ -227,21 +227,21 @@ public final class MendedFooter {
         return unknown;
     }
 
-    private void mendNested(FileField field, TopField found) {
-        int place = top.indexOf(found);
+    private void mendNested(FileField field, TopField found, Map<String, Integer> ids) {
+        StoredField stored = StoredField.of(metadata).get(top.indexOf(found));
         String name = found.element().getName();
-        NestedFit fit = new NestedFit();
-        if (!fit.mend(StoredField.of(metadata).get(place), field.type(), List.of(name))) {
+        NestedFit fit = new NestedFit(path -> ids.containsKey(ManifestListPointer.innerName(field.id(), path)));
+        if (!fit.mend(stored, field.type(), List.of(name))) {
             misfits.put(field.id(), "the field '%s' in another shape, or with other types inside".formatted(name));
             return;
         }
         innerIds.put(field.id(), fit.ids());
         differs = true;
-        for (RowGroup group : metadata.getRow_groups()) {
-            int end = place + 1 < top.size() ? top.get(place + 1).chunk() : group.getColumnsSize();
-            group.getColumns()
-                    .subList(found.chunk(), end)
-                    .forEach(chunk -> chunk.getMeta_data().unsetStatistics());
+        List<List<String>> paths = stored.pathsOfLeaves().toList();
+        for (int leaf = 0; leaf < paths.size(); leaf++) {
+            for (ColumnMetaData chunk : chunksAt(found.chunk() + leaf)) {
+                chunk.setPath_in_schema(paths.get(leaf)).unsetStatistics();
+            }
         }
     }
 

@@ -7,12 +7,19 @@ import io.fedcat.stores.attach.ManifestListPointer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
 
 /** Judges another writer's group for a nested column. DuckDB reads it, and finds a struct's fields by their names, in any case. */
 final class NestedFit {
     private final Map<List<String>, Integer> ids = new HashMap<>();
+    private final Predicate<List<String>> isDropped;
+
+    /** @param isDropped whether the owner no longer has the inner field at a path */
+    NestedFit(Predicate<List<String>> isDropped) {
+        this.isDropped = isDropped;
+    }
 
     /** Of the inner fields that were met, by their paths as Iceberg names them. It is negative for a field that has none. */
     Map<List<String>, Integer> ids() {
@@ -47,6 +54,11 @@ final class NestedFit {
             SchemaElement element = inner.get(i).element();
             String name = isStruct ? element.getName() : type.children().get(i).name();
             List<String> own = Stream.concat(path.stream(), Stream.of(name)).toList();
+            if (isDropped.test(own)) {
+                // No struct of a table has such a name, so this one reads as null.
+                element.setName("dropped:" + i);
+                continue;
+            }
             ids.put(
                     own,
                     element.getField_id() < MendedFooter.FIRST_SPARE_ID

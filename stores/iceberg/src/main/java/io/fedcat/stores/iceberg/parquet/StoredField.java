@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
@@ -143,6 +144,15 @@ record StoredField(SchemaElement element, List<StoredField> children) {
                         .map(entry -> ((Map<?, ?>) entry).values().iterator().next())
                         .toList()
                 : entries;
+    }
+
+    /** Each begins with this field's name. */
+    Stream<List<String>> pathsOfLeaves() {
+        Stream<List<String>> below = children.isEmpty() && element.isSetType()
+                ? Stream.of(List.of())
+                : children.stream().flatMap(StoredField::pathsOfLeaves);
+        return below.map(path ->
+                Stream.concat(Stream.of(element.getName()), path.stream()).toList());
     }
 
     boolean wrapsElementOf(StoredField list) {
