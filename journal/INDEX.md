@@ -342,6 +342,7 @@
 | [One publish ended the pool and the front](bugs/queries/one-publish-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N167 |
 | [Publishes at the limit still ended the front](bugs/queries/publishes-at-the-limit-ended-the-front.md) | 2027-01-07 | fixed | N236 |
 | [Stock Spark fails on a reserved name](bugs/queries/stock-spark-fails-on-a-reserved-name.md) | 2027-01-07 | open | N201 |
+| [A field of a struct that some file lacks broke DuckDB's database](bugs/queries/a-field-of-a-later-struct-broke-duckdb.md) | 2027-01-08 | fixed |  |
 | [A local copy was trusted for 30 seconds](bugs/queries/a-copy-was-trusted-for-30-seconds.md) | 2027-01-08 | fixed |  |
 | [A test for null found a text](bugs/queries/a-test-for-null-found-a-text.md) | 2027-01-08 | fixed |  |
 | [Attached files were cast, read as null, or skipped by false bounds](bugs/queries/other-writers-parquet.md) | 2027-01-08 | fixed |  |

@@ -73,6 +73,16 @@ class LakeTest(unittest.TestCase):
         for found in (self.rig.sql(f"FROM {table}"), self.rig.front.load_table(table).scan().to_arrow().to_pylist()):
             self.assertEqual(found, [{"id": 1, "route": {"port": None, "legs": [None]}}])
 
+    def test_a_part_of_a_column_that_some_files_lack_is_null_there(self) -> None:
+        owners = self.rig.plain.create_table("plain.lacking", rows().select(["id"]).schema)
+        owners.append(rows(1).select(["id"]))
+        owners.update_schema().union_by_name(SCHEMA).commit()
+        table = self.rig.create("lacking", {"id": "long", "route": "struct<port: string, legs: list<int>>", "seals": "list<long>"})
+        self.rig.run("table", "attach-iceberg", table, owners.metadata_location)
+        self.rig.ingest(table, rows(2).to_pylist())
+        self.assertEqual(self.rig.sql(f"SELECT max(route.port) AS p, sum(seals[1]) AS s FROM {table}"), [{"p": "p2", "s": 2}])
+        self.assertEqual(self.rig.sql(f"SELECT id FROM {table} WHERE route.port IS NULL"), [{"id": 1}])
+
     def compare(self, table: str, *ids: int) -> None:
         loaded = self.rig.front.load_table(table)
         for found in (self.rig.sql(f"FROM {table}"), loaded.scan().to_arrow().to_pylist(), pl.scan_iceberg(loaded).collect().to_dicts()):

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
@@ -32,7 +33,10 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
                 files.stream().filter(file -> !file.dead().isEmpty()).toList();
         List<String> scans = new ArrayList<>();
         if (!plain.isEmpty()) {
-            scans.add(read("whole", plain, fields(Column::name)));
+            scans.add(
+                    columns.stream().anyMatch(ParquetScan::isStruct)
+                            ? named(read("whole", plain, fields(ParquetScan::aliasOf)))
+                            : read("whole", plain, fields(Column::name)));
         }
         if (!masked.isEmpty()) {
             scans.add(where(read("masked", masked, fields(ParquetScan::aliasOf)), isLive(masked)));
@@ -66,13 +70,27 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
     }
 
     private String where(String aliased, String condition) {
-        return "SELECT %s FROM (%s WHERE %s)"
+        return named(aliased + " WHERE " + condition);
+    }
+
+    private String named(String aliased) {
+        return "SELECT %s FROM (%s)"
                 .formatted(
                         columns.stream()
-                                .map(column -> aliasOf(column) + " AS " + Sql.name(column.name()))
+                                .map(column -> valueOf(column) + " AS " + Sql.name(column.name()))
                                 .collect(joining(", ")),
-                        aliased,
-                        condition);
+                        aliased);
+    }
+
+    /** DuckDB would ask the scan for one field of a struct, which breaks its whole database if a file lacks the column. */
+    private static String valueOf(Column column) {
+        return isStruct(column)
+                ? "CASE WHEN %1$s IS NOT NULL THEN %1$s END".formatted(aliasOf(column))
+                : aliasOf(column);
+    }
+
+    private static boolean isStruct(Column column) {
+        return column.type() instanceof NestedType.Struct;
     }
 
     private String isLive(List<LocalFile> files) {
