@@ -180,6 +180,7 @@
 |---|---|---|---|
 | [The cache and the front under faults](runs/cache-and-front-under-faults.md) | 2027-01-05 | past |  |
 | [What a query through the cache still paid for](runs/query-overheads.md) | 2027-01-05 | past |  |
+| [A killed pool at 400,000 events a second, and a survey](runs/a-killed-pool-and-a-survey.md) | 2027-01-08 | past |  |
 | [A query's phases on twenty busy cores](runs/phases-of-a-query-on-twenty-cores.md) | 2027-01-08 | past |  |
 | [Queries, before engines were kept warm](runs/queries-before-warm-engines.md) | 2027-01-08 | past |  |
 | [The five queries at 43dee6c6](runs/five-queries-at-43dee6c6.md) | 2027-01-08 | past |  |
