@@ -4,7 +4,7 @@ Date: 2027-01-08. Area: workers. Status: in use.
 
 > **Question.** For how long does the loss of a pool hide new events, at 400,000 a second? The target is 3 s, with every figure back in 15.
 > **Choice.** A heavy table's claim is brief, an early hand-off cuts through no cached file, and a new pool warms up first.
-> **Deciding number.** A frozen pool hid events for 19.5 s, and at best for 5.1 s. **The target is missed.**
+> **Deciding number.** A frozen pool hid events for 19.5 s, and at best for 5.1 s. These runs missed the target. [Later ones](../runs/a-killed-pool-and-a-survey.md) reached the 3 s.
 
 Every figure is of a **single run** of `bench-queries tidewater --pools 2 --queries 5 --leave 5 --fault ...` on a VM of 32 cores, unless it says otherwise.
 The floor is the 1.5 s of a share's claim and one round of catching up, so about 2.3 s.
