@@ -346,6 +346,7 @@
 | [Stock Spark fails on a reserved name](bugs/queries/stock-spark-fails-on-a-reserved-name.md) | 2027-01-07 | open | N201 |
 | [A field of a struct that some file lacks broke DuckDB's database](bugs/queries/a-field-of-a-later-struct-broke-duckdb.md) | 2027-01-08 | fixed |  |
 | [A local copy was trusted for 30 seconds](bugs/queries/a-copy-was-trusted-for-30-seconds.md) | 2027-01-08 | fixed |  |
+| [A rollback left the rows deleted](bugs/queries/a-rollback-left-the-rows-deleted.md) | 2027-01-08 | fixed |  |
 | [A test for null found a text](bugs/queries/a-test-for-null-found-a-text.md) | 2027-01-08 | fixed |  |
 | [Attached files were cast, read as null, or skipped by false bounds](bugs/queries/other-writers-parquet.md) | 2027-01-08 | fixed |  |
 | [Polars' filters lost rows on times and decimals](bugs/queries/polars-filters-lost-rows.md) | 2027-01-08 | fixed |  |

@@ -216,7 +216,7 @@ class SqlServerIT {
         createWithFiles("dock.crates", "dock");
         createWithFiles("dock.astray", "secret");
         String secret = requireNonNull(cluster.addKey(read("ed", "dock")).get(Credentials.CREDENTIAL));
-        try (Connection jdbc = server.jdbc(secret);
+        try (Connection jdbc = server.jdbc(Map.of("token", secret, "fedcat-autocommit", "always"));
                 Statement plain = jdbc.createStatement();
                 PreparedStatement insert = jdbc.prepareStatement("INSERT INTO dock.crates (note, id) VALUES (?, ?)");
                 PreparedStatement update = jdbc.prepareStatement(
@@ -264,6 +264,30 @@ class SqlServerIT {
                             assertThatThrownBy(() -> plain.executeUpdate(sql)).hasMessageContaining(why));
             assertThat(rows(jdbc, "FROM dock.crates ORDER BY id"))
                     .containsExactly("1,a", "3,c", "4,'); DELETE FROM dock.crates; -- $2 ?", "5,it's");
+        }
+    }
+
+    @Test
+    void anApplicationThatMayCountOnARollbackChangesNoRow() throws IOException, SQLException {
+        createWithFiles("quay.crates", "quay");
+        String secret = requireNonNull(cluster.addKey(read("flo", "quay")).get(Credentials.CREDENTIAL));
+        client.submit(ChangeAccess.addGrants(new Grant("flo", Privilege.EDIT, new Scope("quay"))))
+                .join()
+                .orThrow();
+        run("sql --local", "INSERT INTO quay.crates VALUES (1, 'a')").text();
+        try (Connection jdbc = server.jdbc(secret);
+                Statement plain = jdbc.createStatement()) {
+            jdbc.setAutoCommit(false);
+            assertThatThrownBy(() -> plain.executeUpdate("DELETE FROM quay.crates"))
+                    .hasMessageContaining("fedcat-autocommit=always");
+            assertThatThrownBy(() -> {
+                        try (PreparedStatement update = jdbc.prepareStatement("UPDATE quay.crates SET note = 'b'")) {
+                            update.executeUpdate();
+                        }
+                    })
+                    .hasStackTraceContaining("fedcat-autocommit=always");
+            jdbc.rollback();
+            assertThat(rows(jdbc, "FROM quay.crates")).containsExactly("1,a");
         }
     }
 

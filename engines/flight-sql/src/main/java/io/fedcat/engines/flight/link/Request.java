@@ -51,8 +51,22 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     // See journal/bugs/queries/jdbc-read-another-day-or-time.md.
     public static final String READ_TIMES = "fedcat-read-times";
 
-    public static final List<String> PASSED_HEADERS =
-            List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, BOUND_DATES, BOUND_BIGINTS, READ_TIMES, Statement.VERSION);
+    /**
+     * With the value "always", it lets a client change rows. It is off because drivers let an application turn autocommit off and roll
+     * back, and tell the server of neither. Turn it on if the application never relies on a rollback.
+     * See journal/bugs/queries/a-rollback-left-the-rows-deleted.md.
+     */
+    public static final String AUTOCOMMIT = "fedcat-autocommit";
+
+    public static final List<String> PASSED_HEADERS = List.of(
+            USER_AGENT,
+            JVM_ZONE,
+            BOUND_TIMESTAMPS,
+            BOUND_DATES,
+            BOUND_BIGINTS,
+            READ_TIMES,
+            AUTOCOMMIT,
+            Statement.VERSION);
 
     public Request inACrowd() {
         Map<String, String> more = new HashMap<>(headers);

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog a client that shows the caller's own credential
  * @param version the retained version that the call asks for; null for the newest
+ * @param autocommits whether the application has said that it expects each statement to be saved at once
  */
-record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, boolean crowded)
+record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, boolean crowded, boolean autocommits)
         implements FlightServerMiddleware {
     static final FlightServerMiddleware.Key<Caller> KEY = FlightServerMiddleware.Key.of("fedcat-caller");
 
@@ -26,7 +27,12 @@ record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, b
     }
 
     static Caller of(FedcatClient catalog, CallHeaders headers) {
-        return new Caller(catalog, versionIn(headers), JavaClient.of(headers), headers.containsKey(Request.CROWDED));
+        return new Caller(
+                catalog,
+                versionIn(headers),
+                JavaClient.of(headers),
+                headers.containsKey(Request.CROWDED),
+                "always".equalsIgnoreCase(headers.get(Request.AUTOCOMMIT)));
     }
 
     boolean zoneBlind() {

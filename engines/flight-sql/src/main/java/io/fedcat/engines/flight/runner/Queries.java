@@ -11,6 +11,7 @@ import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowBatches;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.statements.Statements;
@@ -75,6 +76,13 @@ final class Queries {
         if (caller.version() != null) {
             throw new QueryException(
                     "expected a statement to change the newest version; found version " + caller.version());
+        }
+        if (!caller.autocommits()) {
+            throw new QueryException(
+                    ("expected the connection property or header %s=always for a statement that changes rows; found none. Nothing was changed."
+                                    + " Each statement is saved at once and cannot be rolled back, even if the driver accepts"
+                                    + " setAutoCommit(false) and rollback(). Set it if the application relies on neither")
+                            .formatted(Request.AUTOCOMMIT));
         }
         return new Statements(
                 cutsOf(caller),
