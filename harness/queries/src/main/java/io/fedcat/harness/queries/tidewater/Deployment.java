@@ -59,6 +59,12 @@ final class Deployment {
         int pools = 1;
 
         @Option(
+                names = "--fronts",
+                paramLabel = "N",
+                description = "How many fronts share the calls, as behind a load balancer.")
+        int fronts = 1;
+
+        @Option(
                 names = "--pool-cores",
                 paramLabel = "LIST",
                 split = ":",
@@ -90,7 +96,7 @@ final class Deployment {
     final Optional<SlowS3> slowS3;
     final Path storeSettings;
     final String catalogUrls;
-    final Port frontPort = Port.reserveAny();
+    final List<Port> frontPorts;
 
     /** Reads the bucket without delays. */
     final FileIO bucket;
@@ -101,7 +107,8 @@ final class Deployment {
 
     Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic) throws IOException {
         Path dir = testbed.dir();
-        testbed.onClose(frontPort::close);
+        frontPorts = Stream.generate(Port::reserveAny).limit(options.fronts).toList();
+        frontPorts.forEach(port -> testbed.onClose(port::close));
         testbed.onClose(sqlPort::close);
         kafka = new KafkaBroker(
                 dir.resolve("kafka"),
@@ -201,9 +208,14 @@ final class Deployment {
                     : List.of("taskset", "-c", options.poolCores.get(pool - 1));
             product.startService(pinned, POOL + pool, options.jvmOptions, "workers", "--name", POOL + pool);
         }
-        product.startService(FRONT, options.jvmOptions, "iceberg-rest", "--port", Integer.toString(frontPort.number()));
+        for (int front = 1; front <= options.fronts; front++) {
+            String port = Integer.toString(frontPorts.get(front - 1).number());
+            product.startService(FRONT + front, options.jvmOptions, "iceberg-rest", "--port", port);
+        }
         product.startService(SQL, options.jvmOptions, "sql-server", "--listen", sqlUrl().getAuthority());
-        if (!Patience.until(Patience.LONG, () -> Stream.of(frontPort, sqlPort).allMatch(Port::isListenedOn))) {
+        if (!Patience.until(
+                Patience.LONG,
+                () -> Stream.concat(frontPorts.stream(), Stream.of(sqlPort)).allMatch(Port::isListenedOn))) {
             throw new IOException("expected the front and the SQL server to start. Keep their logs with --logs");
         }
     }

@@ -34,7 +34,7 @@ record Fault(Action action, Victim victim) {
     /** The name of the process to strike. Of several pools, it is the one that publishes. */
     String choose(Product product, FedcatClient catalog) throws IOException {
         return switch (victim) {
-            case FRONT -> Deployment.FRONT;
+            case FRONT -> Deployment.FRONT + 1;
             case SQL -> Deployment.SQL;
             case LEADER ->
                 product.nodes().stream()

@@ -1,13 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
-import io.fedcat.local.net.Port;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +30,8 @@ final class FrontLoad implements AutoCloseable {
     static final String LOAD_TABLE = "loadTable";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final int MAX_CONNECTIONS = 2000;
+    private static final String PATH =
+            "/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name());
     private static final int DELETED = 2;
 
     record Snapshot(long version, String manifestList) {
@@ -49,8 +44,7 @@ final class FrontLoad implements AutoCloseable {
         }
     }
 
-    private final HttpClient http;
-    private final RequestOptions request;
+    private final Fronts fronts;
     private final FileIO bucket;
     private final Timetable timetable;
     private final Ledger ledger;
@@ -62,14 +56,9 @@ final class FrontLoad implements AutoCloseable {
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
 
-    FrontLoad(Vertx vertx, int port, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts) {
+    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts) {
         this.ledger = ledger;
-        this.http = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS));
-        this.request = new RequestOptions()
-                .setMethod(HttpMethod.GET)
-                .setHost(Port.HOST)
-                .setPort(port)
-                .setURI("/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name()));
+        this.fronts = fronts;
         this.bucket = bucket;
         this.timetable = ledger.timetable();
         this.logbook = logbook;
@@ -125,15 +114,7 @@ final class FrontLoad implements AutoCloseable {
     }
 
     private Future<Snapshot> load() {
-        return http.request(request)
-                .compose(sent -> sent.send()
-                        .compose(response -> response.body().map(body -> {
-                            if (response.statusCode() != 200) {
-                                throw new IllegalStateException(body.toString());
-                            }
-                            return Snapshot.in(body);
-                        })))
-                .timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        return fronts.get(PATH).map(Snapshot::in).timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     private void check(Snapshot snapshot, long least) {

@@ -5,6 +5,7 @@ import io.fedcat.harness.queries.Report;
 import io.fedcat.harness.queries.Testbed;
 import io.fedcat.harness.queries.tidewater.Logbook.Window;
 import io.fedcat.local.Patience;
+import io.fedcat.local.net.Port;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
@@ -70,7 +71,14 @@ final class Run {
         rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic);
         analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore);
         testbed.onClose(analysts::close);
-        front = new FrontLoad(eventLoop(), deployment.frontPort.number(), deployment.bucket, ledger, logbook, cuts);
+        front = new FrontLoad(
+                new Fronts(
+                        eventLoop(),
+                        deployment.frontPorts.stream().map(Port::number).toList()),
+                deployment.bucket,
+                ledger,
+                logbook,
+                cuts);
         testbed.onClose(front::close);
         meter = new Meter(deployment::processes);
     }
@@ -91,6 +99,10 @@ final class Run {
         front.download(files);
         try (PlainDuckDb plain = new PlainDuckDb(testbed.dir(), ledger, logbook)) {
             plain.check(files, all);
+            if (plan.withoutYardstick) {
+                scorecard.addQueries(measured, new Window(0, 0));
+                return scorecard.report(plan.describe(deployment.s3Name()));
+            }
             testbed.say("waiting for the movers, and then timing plain DuckDB");
             awaitRest();
             // The table grew while it was measured, so the yardstick gets the rows that it had half way.
@@ -131,11 +143,9 @@ final class Run {
             front.finish();
             scorecard.addTimes(measured);
             scorecard.addCosts(before, after);
-            afterTheFault.ifPresent(window -> {
-                scorecard.addRecovery(window);
-                testbed.say(scorecard.course(FrontLoad.LOAD_TABLE, window));
-                testbed.say(scorecard.course(Analysts.FRESHNESS, window));
-            });
+            afterTheFault.ifPresent(scorecard::addRecovery);
+            testbed.say(scorecard.course(FrontLoad.LOAD_TABLE, afterTheFault.orElse(measured)));
+            testbed.say(scorecard.course(Analysts.FRESHNESS, afterTheFault.orElse(measured)));
         }
     }
 

@@ -133,7 +133,7 @@ final class Scorecard {
                 .mapToObj(ms -> figure(work, new Window(ms, ms + 1000))
                         .map(second -> Long.toString((long) second.maxMs()))
                         .orElse("-"))
-                .collect(Collectors.joining(" ", work + ", the most ms in each second since the fault: ", ""));
+                .collect(Collectors.joining(" ", work + ", the most ms in each second: ", ""));
     }
 
     Report report(String setup) {

@@ -71,12 +71,16 @@ public final class TidewaterBenchmark extends Benchmark {
     @Nullable
     Fault fault;
 
+    @Option(names = "--no-yardstick", description = "Check the answers, but do not time plain DuckDB afterwards.")
+    boolean withoutYardstick;
+
     @Override
     protected Report run(Testbed testbed) throws IOException, InterruptedException {
         Limits.between("--events", traffic.events, 1, 10_000_000);
         Limits.between("--hot-partitions", traffic.hotPartitions, 0, Timetable.PARTITIONS);
         Limits.between("--seconds", seconds, 1, 86_400);
         Limits.between("--pools", deployment.pools, 1, 64);
+        Limits.between("--fronts", deployment.fronts, 1, 64);
         try {
             return new Run(this, testbed).play();
         } catch (SQLException e) {
