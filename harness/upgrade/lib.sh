@@ -1,4 +1,5 @@
 # What the scripts here share. They run in the repository's root, and need curl, jq and flock. BASE_PORT chooses a cluster's ports.
+# FROM_LEVEL chooses the release that roll and torture upgrade from.
 # shellcheck disable=SC2034
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
@@ -6,8 +7,9 @@ unset FEDCAT_URL FEDCAT_SQL_URL
 export AWS_EC2_METADATA_DISABLED=true
 present=$PWD/bin/fedcat
 samples=$PWD/harness/upgrade/samples
-last_release=3e28f9b0
-last_level=11
+release_of_level=([11]=3e28f9b0 [12]=16e4f065)
+last_level=${FROM_LEVEL:-11}
+last_release=${release_of_level[last_level]}
 table=shop.orders
 work=$(mktemp -d "${TMPDIR:-/tmp}/fedcat-upgrade.XXXXXX")
 witnesses=$(mktemp -d /dev/shm/fedcat-upgrade.XXXXXX)

@@ -5,6 +5,7 @@ import io.fedcat.harness.torture.report.Report;
 import io.fedcat.harness.torture.scenario.Plan;
 import io.fedcat.harness.torture.scenario.Scenario;
 import io.fedcat.local.Directories;
+import io.fedcat.model.FormatLevel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -120,10 +121,13 @@ public final class TortureCommand implements Callable<Integer> {
             names = "--beside",
             paramLabel = "DIR",
             description =
-                    "The jars of the release before. One worker runs them, and each node at random starts. After two thirds of the"
+                    "The jars of an earlier release. One worker runs them, and each node at random starts. After two thirds of the"
                             + " time, all nodes are upgraded and the format level is raised.")
     @Nullable
     Path earlierJars;
+
+    @Option(names = "--beside-level", paramLabel = "N", description = "That release's format level.")
+    int earlierLevel = FormatLevel.NEWEST.number() - 1;
 
     @Option(
             names = "--retention-seconds",
@@ -196,6 +200,7 @@ public final class TortureCommand implements Callable<Integer> {
                 idleTables,
                 stores.equals("real"),
                 Optional.ofNullable(earlierJars),
+                FormatLevel.of(earlierLevel),
                 home.toAbsolutePath());
         if (Files.exists(plan.history())) {
             throw new ParameterException(spec.commandLine(), home + " holds a run already; choose another --dir");

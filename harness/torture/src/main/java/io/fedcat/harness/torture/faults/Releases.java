@@ -15,8 +15,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs a cluster on two releases at once, so that any restart may be an upgrade or a rollback. */
 public final class Releases {
-    public static final FormatLevel EARLIER_LEVEL = new FormatLevel(FormatLevel.NEWEST.number() - 1);
-
     /** The worker that keeps the earlier release, even once the level is raised. */
     public static final String EARLIER_WORKER = "earlier-worker";
 

@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.scenario;
 
+import io.fedcat.model.FormatLevel;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +19,8 @@ import java.util.Set;
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
- * @param earlierJars of the release before, which some nodes and a worker then run
+ * @param earlierJars of an earlier release, which some nodes and a worker then run
+ * @param earlierLevel the newest that this earlier release supports
  */
 public record Plan(
         Scenario scenario,
@@ -35,6 +37,7 @@ public record Plan(
         int idleTables,
         boolean realStores,
         Optional<Path> earlierJars,
+        FormatLevel earlierLevel,
         Path dir) {
     public Path history() {
         return dir.resolve("history.jsonl.gz");

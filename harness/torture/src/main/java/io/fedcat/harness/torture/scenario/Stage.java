@@ -175,7 +175,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         if (plan.zones() > 0) {
             builder.zones(IntStream.range(0, plan.zones()).mapToObj(Rush::zone).toArray(String[]::new));
         }
-        plan.earlierJars().ifPresent(jars -> builder.level(Releases.EARLIER_LEVEL));
+        plan.earlierJars().ifPresent(jars -> builder.level(plan.earlierLevel()));
         LocalCluster cluster = builder.retention(plan.retention().isZero() ? FAULT_RETENTION : plan.retention())
                 .snapshotEvery(FAULT_SNAPSHOT_EVERY)
                 .jvmFlags("-XX:ActiveProcessorCount=4")
