@@ -451,9 +451,12 @@ class StockEnginesLongIT {
 
     private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort)
             throws Exception {
+        // Spark 3.5 stands for the engines that cannot read deletion vectors.
+        Map<String, String> inFormat2 = new HashMap<>(catalog);
+        inFormat2.put("header.fedcat-format-version", "2");
         List<Callable<StockEngine>> starts = new ArrayList<>(List.of(
                 () -> StockEngine.spark("iceberg-spark", cluster, dir.resolve("spark4"), catalog),
-                () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), catalog),
+                () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), inFormat2),
                 () -> StockEngine.flink(cluster, dir.resolve("flink"), catalog)));
         String jdk = System.getenv("JAVA25_HOME");
         if (jdk != null) {

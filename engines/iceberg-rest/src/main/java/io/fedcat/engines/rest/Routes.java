@@ -40,6 +40,11 @@ final class Routes implements Handler<HttpServerRequest> {
             Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
 
     private static final Pattern OLD_JAVA_CLIENT = Pattern.compile("Apache Iceberg (0|1\\.(\\d|10))\\.");
+    private static final Pattern JAVA_CLIENT = Pattern.compile("Apache Iceberg \\d");
+    private static final Pattern RECENT_PYICEBERG = Pattern.compile("PyIceberg/(0\\.\\d\\d|[1-9])");
+
+    /** The newest of Iceberg's formats that the caller reads, where its library's release would mislead. */
+    private static final String FORMAT_HEADER = "fedcat-format-version";
 
     private static final Reply CONFIG = Reply.ok(ConfigResponse.builder()
             .withEndpoints(List.of(
@@ -130,11 +135,16 @@ final class Routes implements Handler<HttpServerRequest> {
 
     /** Polars loads tables through PyIceberg. Iceberg's Java client names its release, and Spark's reader is of the same one. */
     private static Dialect dialectOf(HttpServerRequest request) {
-        return new Dialect(
-                String.valueOf(request.getHeader(HttpHeaders.USER_AGENT)).contains("PyIceberg"),
-                OLD_JAVA_CLIENT
-                        .matcher(String.valueOf(request.getHeader("X-Client-Version")))
-                        .lookingAt());
+        String agent = String.valueOf(request.getHeader(HttpHeaders.USER_AGENT));
+        String client = String.valueOf(request.getHeader("X-Client-Version"));
+        boolean isOldJava = OLD_JAVA_CLIENT.matcher(client).lookingAt();
+        boolean isRecent = (JAVA_CLIENT.matcher(client).lookingAt() && !isOldJava)
+                || RECENT_PYICEBERG.matcher(agent).lookingAt();
+        String format = request.getHeader(FORMAT_HEADER);
+        if (format != null && !format.matches("[23]")) {
+            throw ErrorCode.MALFORMED.exception("expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
+        }
+        return new Dialect(agent.contains("PyIceberg"), isOldJava, format == null ? isRecent : format.equals("3"));
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */

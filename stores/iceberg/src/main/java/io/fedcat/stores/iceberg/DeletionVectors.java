@@ -26,50 +26,17 @@ import org.apache.iceberg.puffin.StandardBlobTypes;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Writes the manifest of deletes for successive snapshots, and in each a deletion vector for every mask that has changed. */
+/** Writes masks as format 3 has them: all in one Puffin file. */
 final class DeletionVectors {
     /** The first format of Iceberg's that has them. */
     static final int FORMAT_VERSION = 3;
 
-    /**
-     * Engines silently ignore a delete whose sequence number is below its data file's. This is above every fold's, and the same in all
-     * lists, since a client may remember a list's entry by its path.
-     */
-    static final long SEQUENCE_NUMBER = 1L << 52;
-
     private static final int MAGIC = 0xD1D33964;
 
-    private record Vector(RoaringBitmap mask, DeleteFile file) {}
-
-    private final Map<String, Vector> vectors = new HashMap<>();
-    private @Nullable ExportedManifest manifest;
-
-    /**
-     * The manifest is listed even if it is empty. A scan of a table's changes takes a snapshot to have added only the manifests that carry
-     * its id, and would give just the cached rows. It refuses a snapshot that has a manifest of deletes, while other scans pass over one that is empty.
-     *
-     * @param masks by the paths of their data files
-     * @param newFile gives a new file with a suffix
-     */
-    ExportedManifest manifestOf(Map<String, RoaringBitmap> masks, long snapshotId, Function<String, OutputFile> newFile)
-            throws IOException {
-        if (vectors.entrySet().removeIf(vector -> !vector.getValue().mask().equals(masks.get(vector.getKey())))) {
-            manifest = null;
-        }
-        if (vectors.size() < masks.size()) {
-            manifest = null;
-            Map<String, RoaringBitmap> changed = new HashMap<>(masks);
-            changed.keySet().removeAll(vectors.keySet());
-            writeVectors(newFile.apply(".puffin"), changed);
-        }
-        if (manifest == null) {
-            manifest = writeManifest(newFile.apply(".deletes.avro"), snapshotId);
-        }
-        return manifest;
-    }
+    private DeletionVectors() {}
 
     /** Iceberg's own writer of vectors takes a mask row by row. */
-    private void writeVectors(OutputFile file, Map<String, RoaringBitmap> masks) throws IOException {
+    static Map<String, DeleteFile> write(OutputFile file, Map<String, RoaringBitmap> masks) throws IOException {
         Map<String, BlobMetadata> blobs = new HashMap<>();
         PuffinWriter puffin = Puffin.write(file).createdBy("fedcat").build();
         try (puffin) {
@@ -88,6 +55,7 @@ final class DeletionVectors {
                                     "cardinality",
                                     Long.toString(mask.getLongCardinality()))))));
         }
+        Map<String, DeleteFile> vectors = new HashMap<>();
         masks.forEach((path, mask) -> {
             BlobMetadata blob = Objects.requireNonNull(blobs.get(path));
             DeleteFile vector = FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
@@ -100,8 +68,9 @@ final class DeletionVectors {
                     .withContentSizeInBytes(blob.length())
                     .withRecordCount(mask.getLongCardinality())
                     .build();
-            vectors.put(path, new Vector(mask, vector));
+            vectors.put(path, vector);
         });
+        return vectors;
     }
 
     /** Puffin's {@code deletion-vector-v1}: a length, then a magic number and one bitmap for the key 0, then a checksum of those. */
@@ -115,21 +84,5 @@ final class DeletionVectors {
         return blob.order(ByteOrder.BIG_ENDIAN)
                 .putInt((int) checksum.getValue())
                 .flip();
-    }
-
-    private ExportedManifest writeManifest(OutputFile file, long snapshotId) throws IOException {
-        ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
-                vectors.isEmpty() ? NextSnapshot.FORMAT_VERSION : FORMAT_VERSION,
-                PartitionSpec.unpartitioned(),
-                file,
-                snapshotId,
-                Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
-        try (writer) {
-            vectors.values().forEach(vector -> writer.add(vector.file()));
-        }
-        long rows = vectors.values().stream()
-                .mapToLong(vector -> vector.file().recordCount())
-                .sum();
-        return new ExportedManifest(writer.toManifestFile(), vectors.size(), rows);
     }
 }

@@ -10,9 +10,10 @@ import io.fedcat.stores.iceberg.parquet.FileField;
  * @param mayBePolars its snapshots list copies of the files that have a time under its column's name. See {@link
  *     FileField#isStoredUnderAnotherName}.
  * @param readsOnlyPlainVectors whether it may be a Spark whose vectorized reader fails on Parquet's delta encodings
+ * @param readsDeletionVectors whether it is known to read Iceberg's format 3. Others get dead rows as position deletes, in format 2.
  */
-public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors) {
-    public static final Dialect USUAL = new Dialect(false, false);
+public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors, boolean readsDeletionVectors) {
+    public static final Dialect USUAL = new Dialect(false, false, true);
 
     /** Without what makes no difference for this table. */
     public Dialect forTable(Table table) {
@@ -20,6 +21,6 @@ public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors) {
                 mayBePolars
                         && table.schema().columns().stream()
                                 .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME),
-                readsOnlyPlainVectors);
+                readsOnlyPlainVectors, readsDeletionVectors);
     }
 }

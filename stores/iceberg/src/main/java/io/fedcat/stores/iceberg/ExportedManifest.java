@@ -24,8 +24,9 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param files how many live files the manifest has
  * @param rows how many rows those files have
+ * @param format the oldest of Iceberg's formats that can list it
  */
-record ExportedManifest(ManifestFile manifest, int files, long rows) {
+record ExportedManifest(ManifestFile manifest, int files, long rows, int format) {
     /** The fields of a manifest list in format 2. Format 3 adds only the ids of rows, which may be left out. */
     private static final org.apache.avro.Schema ENTRY = AvroSchemaUtil.convert(
             new Schema(Stream.concat(
@@ -47,6 +48,10 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
                             Stream.of(ManifestFile.PARTITION_SUMMARIES))
                     .toList()),
             "manifest_file");
+
+    ExportedManifest(ManifestFile manifest, int files, long rows) {
+        this(manifest, files, rows, NextSnapshot.FORMAT_VERSION);
+    }
 
     /** Writes a manifest list. Iceberg's own writer is not public, and its commits would read and merge the manifests. */
     static void writeList(OutputFile file, long snapshotId, List<ExportedManifest> manifests) throws IOException {
@@ -75,20 +80,18 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
                 .orElse(0);
     }
 
-    /** A snapshot has the oldest format that can show it, so that older engines go on reading a table with no dead row. */
+    /** A snapshot has the oldest format that can show it. */
     static int formatVersion(List<ExportedManifest> manifests) {
-        return manifests.stream().anyMatch(ExportedManifest::hasVectors)
-                ? DeletionVectors.FORMAT_VERSION
-                : NextSnapshot.FORMAT_VERSION;
+        return manifests.stream().mapToInt(ExportedManifest::format).max().orElse(NextSnapshot.FORMAT_VERSION);
     }
 
-    boolean hasVectors() {
+    boolean hasDeletes() {
         return manifest.content() == ManifestContent.DELETES && files > 0;
     }
 
     /** A manifest that has just been written has none yet. */
     long sequenceNumber() {
-        return hasVectors() ? DeletionVectors.SEQUENCE_NUMBER : Math.max(0, manifest.sequenceNumber());
+        return hasDeletes() ? DeleteFiles.SEQUENCE_NUMBER : Math.max(0, manifest.sequenceNumber());
     }
 
     /**
@@ -106,7 +109,7 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
         entry.put(ManifestFile.SEQUENCE_NUMBER.name(), sequenceNumber());
         entry.put(
                 ManifestFile.MIN_SEQUENCE_NUMBER.name(),
-                hasVectors() ? sequenceNumber() : Math.max(0, manifest.minSequenceNumber()));
+                hasDeletes() ? sequenceNumber() : Math.max(0, manifest.minSequenceNumber()));
         entry.put(ManifestFile.SNAPSHOT_ID.name(), requireNonNullElse(manifest.snapshotId(), 0L));
         entry.put(ManifestFile.ADDED_FILES_COUNT.name(), files - existingFiles);
         entry.put(ManifestFile.EXISTING_FILES_COUNT.name(), existingFiles);

@@ -145,9 +145,9 @@ final class ExportedMetadata {
     }
 
     private static String total(
-            List<ExportedManifest> manifests, boolean ofVectors, ToLongFunction<ExportedManifest> count) {
+            List<ExportedManifest> manifests, boolean ofDeletes, ToLongFunction<ExportedManifest> count) {
         return Long.toString(manifests.stream()
-                .filter(manifest -> manifest.hasVectors() == ofVectors)
+                .filter(manifest -> manifest.hasDeletes() == ofDeletes)
                 .mapToLong(count)
                 .sum());
     }

@@ -36,10 +36,6 @@ import org.roaringbitmap.RoaringBitmap;
  * ever changes, so what has been read of one serves later snapshots too.
  */
 record OwnersDeletes(FileIO io, Layout layout, ManifestCache cache, AttachedFiles files, Snapshot attached) {
-    private static final List<FileField> POSITIONS = List.of(
-            new FileField(
-                    MetadataColumns.DELETE_FILE_PATH.fieldId(), "file_path", ColumnType.of(ColumnType.Kind.STRING)),
-            new FileField(MetadataColumns.DELETE_FILE_POS.fieldId(), "pos", ColumnType.of(ColumnType.Kind.LONG)));
     private static final int MAX_VECTOR_BYTES = 64 << 20;
     private static final int HEAP_PER_ENTRY = 500;
 
@@ -138,7 +134,7 @@ record OwnersDeletes(FileIO io, Layout layout, ManifestCache cache, AttachedFile
             } else if (delete.keys().isEmpty()) {
                 readWhole(
                         file,
-                        POSITIONS,
+                        PositionDeletes.FIELDS,
                         row -> rows.computeIfAbsent(
                                         (String) Objects.requireNonNull(row.get(0)), path -> new RoaringBitmap())
                                 .add(Math.toIntExact((Long) Objects.requireNonNull(row.get(1)))));

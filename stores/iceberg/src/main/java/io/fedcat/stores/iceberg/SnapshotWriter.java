@@ -48,7 +48,7 @@ final class SnapshotWriter {
     private final IcebergStore store;
     private final Uploads shared;
     private final Dialect dialect;
-    private final DeletionVectors vectors = new DeletionVectors();
+    private final DeleteFiles deletes;
     private final long madeAtNanos = System.nanoTime();
     private @Nullable String firstList;
 
@@ -57,6 +57,7 @@ final class SnapshotWriter {
         this.dialect = dialect;
         this.store = store;
         this.shared = shared;
+        this.deletes = new DeleteFiles(shared, dialect.readsDeletionVectors());
     }
 
     /** The result completes once this snapshot's own files, and all the shared ones so far, are durable. */
@@ -71,7 +72,7 @@ final class SnapshotWriter {
                 manifests.add(
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
             }
-            manifests.add(vectors.manifestOf(
+            manifests.add(deletes.manifestOf(
                     contents.masks().all(), table.changedAt(), suffix -> newFile(shared, table, suffix)));
             OutputFile list = newFile(own, table, ".list.avro");
             firstList = firstList == null ? list.location() : firstList;
