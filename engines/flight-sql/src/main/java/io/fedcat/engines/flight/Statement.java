@@ -46,6 +46,12 @@ public record Statement(
     /** The header with the tag of the catalog that the caller means. A server of another refuses the call. */
     public static final String CATALOG = "fedcat-catalog";
 
+    /**
+     * The action with which fedcat's own client runs an UPDATE, a DELETE or an INSERT. Its body is the SQL. Its result is the number of
+     * rows and the version, of eight bytes each, since Flight SQL's reply has no place for a version.
+     */
+    public static final String EXECUTE = "fedcat-execute";
+
     /** The trailer that holds the catalog's error code, if the catalog refused. */
     public static final String ERROR_CODE = "fedcat-error";
 

@@ -53,7 +53,7 @@ public final class RemoteResult implements AutoCloseable {
             }
             return ArrowValues.row(stream.getRoot(), nextRow++);
         } catch (FlightRuntimeException e) {
-            throw explain(e);
+            throw explain(server, e);
         }
     }
 
@@ -74,11 +74,11 @@ public final class RemoteResult implements AutoCloseable {
         try {
             return stream.getSchema();
         } catch (FlightRuntimeException e) {
-            throw explain(e);
+            throw explain(server, e);
         }
     }
 
-    private RuntimeException explain(FlightRuntimeException failure) {
+    static RuntimeException explain(URI server, FlightRuntimeException failure) {
         CallStatus status = failure.status();
         String code = status.metadata() == null || !status.metadata().containsKey(Statement.ERROR_CODE)
                 ? ""

@@ -1,5 +1,13 @@
 package io.fedcat.engines.flight.client;
 
+import io.fedcat.engines.flight.link.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.Result;
+import org.apache.arrow.flight.Action;
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
@@ -58,17 +66,39 @@ public final class SqlServerClient implements AutoCloseable {
      * @param version a retained version to read; null for the newest
      */
     public RemoteResult query(String sql, @Nullable Long version) {
+        CallHeaders headers = headers();
+        if (version != null) {
+            headers.insert(Statement.VERSION, version.toString());
+        }
+        return new RemoteResult(url, flight.getStream(Statement.plain(sql).ticket(null, false), new HeaderCallOption(headers)));
+    }
+
+    /** @param version the first that shows the changes, or the one that was read if no row matched */
+    public record Executed(long rows, long version) {}
+
+    /** Has the server run an UPDATE, a DELETE or an INSERT, and waits until it is saved. It fails as a {@link RemoteResult} does. */
+    public Executed execute(String sql) {
+        CallHeaders headers = headers();
+        headers.insert(Request.AUTOCOMMIT, "always");
+        List<Result> results = new ArrayList<>();
+        try {
+            flight.doAction(new Action(Statement.EXECUTE, sql.getBytes(StandardCharsets.UTF_8)), new HeaderCallOption(headers))
+                    .forEachRemaining(results::add);
+        } catch (FlightRuntimeException e) {
+            throw RemoteResult.explain(url, e);
+        }
+        ByteBuffer reply = ByteBuffer.wrap(results.get(0).getBody());
+        return new Executed(reply.getLong(), reply.getLong());
+    }
+
+    private CallHeaders headers() {
         CallHeaders headers = new FlightCallHeaders();
         Optional<String> credential = showsCredential ? credentials.credential().get() : Optional.empty();
         credential.ifPresent(secret -> headers.insert("authorization", "Bearer " + secret));
         if (meant != null) {
             headers.insert(Statement.CATALOG, meant.toString());
         }
-        if (version != null) {
-            headers.insert(Statement.VERSION, version.toString());
-        }
-        return new RemoteResult(
-                url, flight.getStream(Statement.plain(sql).ticket(null, false), new HeaderCallOption(headers)));
+        return headers;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.fedcat.engines.flight.runner;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import org.apache.arrow.flight.Action;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -133,6 +136,18 @@ final class QueryProducer extends MetadataProducer {
                             values, placeholders.types(), Caller.of(call).client(), MAX_RUNS));
             answer(client, update(call, prepared, runs));
         };
+    }
+
+    @Override
+    public void doAction(CallContext call, Action action, StreamListener<Result> client) {
+        if (!action.getType().equals(Statement.EXECUTE)) {
+            super.doAction(call, action, client);
+            return;
+        }
+        String sql = new String(action.getBody(), StandardCharsets.UTF_8);
+        Statements.Result result = translating(() -> queries.statementsOf(Caller.of(call), sql).execute(sql));
+        client.onNext(new Result(ByteBuffer.allocate(2 * Long.BYTES).putLong(result.rows()).putLong(result.version()).array()));
+        client.onCompleted();
     }
 
     private DoPutUpdateResult update(CallContext call, Statement prepared, List<List<String>> runs) {

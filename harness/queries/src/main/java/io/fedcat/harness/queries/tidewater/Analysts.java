@@ -28,13 +28,15 @@ final class Analysts implements AutoCloseable {
     private final Logbook logbook;
     private final Cuts cuts;
     private final RowStoreLoad rowStore;
+    private final StatementLoad statements;
 
-    Analysts(URI url, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore) throws IOException {
+    Analysts(URI url, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements) throws IOException {
         this.server = new SqlServerClient(url, Credentials.NONE);
         this.ledger = ledger;
         this.logbook = logbook;
         this.cuts = cuts;
         this.rowStore = rowStore;
+        this.statements = statements;
     }
 
     /**
@@ -114,7 +116,7 @@ final class Analysts implements AutoCloseable {
                 "%s, at version %s".formatted(sql, version),
                 version < earlier.changedAt()
                         ? Optional.of("it is older than a cut that came before it, of version " + earlier.changedAt())
-                        : question.judge().apply(rows, new Question.Shown(ends.join(), leastCorrected, mostCorrected)));
+                        : question.judge().apply(rows, new Question.Shown(ends.join(), leastCorrected, mostCorrected, statements.upTo(version))));
         return answer;
     }
 }

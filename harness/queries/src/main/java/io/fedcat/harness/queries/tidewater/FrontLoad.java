@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import org.apache.iceberg.ManifestContent;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.json.JsonObject;
@@ -29,6 +30,9 @@ import org.apache.iceberg.io.FileIO;
 final class FrontLoad implements AutoCloseable {
     static final String LOAD_TABLE = "loadTable";
 
+    /** The directory of the delete files, within that of the data files. */
+    static final String DELETES = "deletes";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String PATH =
             "/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name());
@@ -50,19 +54,21 @@ final class FrontLoad implements AutoCloseable {
     private final Ledger ledger;
     private final Logbook logbook;
     private final Cuts cuts;
+    private final StatementLoad statements;
     private final ExecutorService checking = Executors.newFixedThreadPool(4);
     private final Map<Snapshot, Boolean> seen = new ConcurrentHashMap<>();
 
     /** Counts the requests that have not ended, and this load itself. */
     private final Phaser open = new Phaser(1);
 
-    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts) {
+    FrontLoad(Fronts fronts, FileIO bucket, Ledger ledger, Logbook logbook, Cuts cuts, StatementLoad statements) {
         this.ledger = ledger;
         this.fronts = fronts;
         this.bucket = bucket;
         this.timetable = ledger.timetable();
         this.logbook = logbook;
         this.cuts = cuts;
+        this.statements = statements;
     }
 
     /** Sends one request, and returns at once. One that fails counts with the time that it took to fail. */
@@ -90,18 +96,18 @@ final class FrontLoad implements AutoCloseable {
         }
     }
 
-    /** Copies the data files of the present snapshot into a directory. */
+    /** Copies the data files and delete files of the present snapshot into a directory. */
     void download(Path directory) throws IOException {
         Snapshot snapshot = load().await();
-        int files = 0;
         for (GenericRecord manifest : records(snapshot.manifestList())) {
+            Path into = isOfDeletes(manifest) ? directory.resolve(DELETES) : directory;
             for (GenericRecord entry : records(manifest.get("manifest_path").toString())) {
                 if (!entry.get("status").equals(DELETED)) {
                     String path = ((GenericRecord) entry.get("data_file"))
                             .get("file_path")
                             .toString();
                     try (InputStream in = bucket.newInputFile(path).newStream()) {
-                        Files.copy(in, directory.resolve(files++ + ".parquet"));
+                        Files.copy(in, Files.createDirectories(into).resolve(path.substring(path.lastIndexOf('/') + 1)));
                     }
                 }
             }
@@ -126,10 +132,10 @@ final class FrontLoad implements AutoCloseable {
             checking.execute(() -> {
                 try {
                     long expected =
-                            ledger.below(cuts.endsAt(snapshot.version()).join()).rows();
+                            ledger.below(cuts.endsAt(snapshot.version()).join()).plus(statements.upTo(snapshot.version()).effect()).rows();
                     long found = records(snapshot.manifestList()).stream()
-                            .mapToLong(manifest -> (Long) manifest.get("added_rows_count")
-                                    + (Long) manifest.get("existing_rows_count"))
+                            .mapToLong(manifest -> (isOfDeletes(manifest) ? -1 : 1) * ((Long) manifest.get("added_rows_count")
+                                    + (Long) manifest.get("existing_rows_count")))
                             .sum();
                     logbook.checked(
                             what,
@@ -140,6 +146,10 @@ final class FrontLoad implements AutoCloseable {
                 }
             });
         }
+    }
+
+    private static boolean isOfDeletes(GenericRecord manifest) {
+        return manifest.get("content").equals(ManifestContent.DELETES.id());
     }
 
     private List<GenericRecord> records(String path) throws IOException {

@@ -76,11 +76,6 @@ final class Ledger {
         return all;
     }
 
-    /** Those of the events below these ends that are due before a time. */
-    Tally before(long ms, LaneVector ends) {
-        return below(ends.lowest(timetable.countsBefore(ms)));
-    }
-
     private Tally below(int lane, long end) {
         int index = Math.toIntExact(end / STRIDE);
         List<Tally> known = checkpoints.get(lane);

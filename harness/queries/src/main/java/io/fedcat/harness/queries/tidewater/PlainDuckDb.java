@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import java.nio.file.Files;
 import io.fedcat.model.table.LaneVector;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -48,8 +49,7 @@ final class PlainDuckDb implements AutoCloseable {
         execute(
                 "COPY (SELECT COLUMNS(lambda c: c NOT LIKE 'origin-%%') FROM %s WHERE event_time < %s ORDER BY event_time) TO %s"
                         .formatted(allIn(files), Question.literal(ledger, beforeMs), file));
-        LaneVector ends = shown.ends().lowest(ledger.timetable().countsBefore(beforeMs));
-        return new Rows("read_parquet(" + file + ")", new Question.Shown(ends, 0, shown.mostCorrected()), beforeMs);
+        return new Rows("read_parquet(" + file + ")", shown.before(ledger.timetable(), beforeMs), beforeMs);
     }
 
     void ask(Question.Kind kind, Rows rows) throws SQLException {
@@ -100,7 +100,12 @@ final class PlainDuckDb implements AutoCloseable {
     }
 
     private static String allIn(Path files) {
-        return "read_parquet(" + quoted(files.resolve("*.parquet")) + ", union_by_name = true)";
+        String stored = "read_parquet(" + quoted(files.resolve("*.parquet")) + ", union_by_name = true)";
+        Path deletes = files.resolve(FrontLoad.DELETES);
+        return Files.exists(deletes)
+                ? "(FROM %s d ANTI JOIN read_parquet(%s) x ON d.file_row_number = x.pos AND ends_with(d.filename, parse_filename(x.file_path)))"
+                        .formatted(stored, quoted(deletes.resolve("*.parquet")))
+                : stored;
     }
 
     private static String quoted(Path path) {

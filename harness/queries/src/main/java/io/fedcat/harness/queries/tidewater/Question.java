@@ -23,7 +23,13 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
     private static final String SUMS = "SELECT count(*), coalesce(sum(amount), 0)::BIGINT";
 
     /** What a table showed to a query: the events below these ends, of which a number within these bounds were corrected. */
-    record Shown(LaneVector ends, long leastCorrected, long mostCorrected) {}
+    record Shown(LaneVector ends, long leastCorrected, long mostCorrected, Amendments amendments) {
+        /** Only the events that are due before a time. */
+        Shown before(Timetable timetable, long ms) {
+            return new Shown(ends.lowest(timetable.countsBefore(ms)), 0, mostCorrected,
+                    amendments.of(event -> event.time().isBefore(timetable.instantAt(ms))));
+        }
+    }
 
     enum Kind {
         COUNT("A count"),
@@ -49,16 +55,16 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
             case COUNT ->
                 oneRow(
                         "SELECT count(*) FROM %s",
-                        ends -> List.of(ledger.below(ends).rows()));
+                        shown -> List.of(all(ledger, shown).rows()));
             case RECENT ->
                 oneRow(
                         SUMS + " FROM %s WHERE event_time >= " + literal(ledger, nowMs - RECENT_MS),
-                        ends -> sums(ledger.below(ends).minus(ledger.before(nowMs - RECENT_MS, ends))));
+                        shown -> sums(all(ledger, shown).minus(before(ledger, nowMs - RECENT_MS, shown))));
             case OLD ->
                 oneRow(
                         SUMS + " FROM %s WHERE event_time >= " + literal(ledger, OLD_FROM_MS) + " AND event_time < "
                                 + literal(ledger, OLD_TO_MS),
-                        ends -> sums(ledger.before(OLD_TO_MS, ends).minus(ledger.before(OLD_FROM_MS, ends))));
+                        shown -> sums(before(ledger, OLD_TO_MS, shown).minus(before(ledger, OLD_FROM_MS, shown))));
             case GROUPS ->
                 new Question(
                         SUMS + ", count(*) FILTER (status = '" + RowStoreLoad.CORRECTED
@@ -87,14 +93,25 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
     private static Question find(Ledger ledger, int lane, long wanted, String further) {
         long position = ledger.soundFrom(lane, wanted);
         Event event = ledger.event(lane, position);
-        List<Object> row = List.of(event.shipment(), Event.amountOf(event.id()), event.container());
         return new Question(
                 "SELECT shipment_id, amount, container FROM %s WHERE event_id = " + event.id() + further,
-                (rows, shown) -> difference(position < shown.ends().get(lane) ? List.of(row) : List.of(), rows));
+                (rows, shown) -> {
+                    Tally change = shown.amendments().of(event::equals).effect();
+                    List<Object> row = List.of(event.shipment(), Event.amountOf(event.id()) + change.amount(), event.container());
+                    return difference(position < shown.ends().get(lane) && change.rows() == 0 ? List.of(row) : List.of(), rows);
+                });
     }
 
-    private static Question oneRow(String sql, Function<LaneVector, List<Long>> expected) {
-        return new Question(sql, (rows, shown) -> difference(List.of(expected.apply(shown.ends())), rows));
+    private static Tally all(Ledger ledger, Shown shown) {
+        return ledger.below(shown.ends()).plus(shown.amendments().effect());
+    }
+
+    private static Tally before(Ledger ledger, long ms, Shown shown) {
+        return all(ledger, shown.before(ledger.timetable(), ms));
+    }
+
+    private static Question oneRow(String sql, Function<Shown, List<Long>> expected) {
+        return new Question(sql, (rows, shown) -> difference(List.of(expected.apply(shown)), rows));
     }
 
     private static List<Long> sums(Tally tally) {
@@ -113,7 +130,7 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
             return Optional.of("expected %s to %s corrected rows; found %s"
                     .formatted(shown.leastCorrected(), shown.mostCorrected(), corrected));
         }
-        return difference(ledger.below(shown.ends()), found);
+        return difference(all(ledger, shown), found);
     }
 
     private static long number(List<@Nullable Object> row, int column) {

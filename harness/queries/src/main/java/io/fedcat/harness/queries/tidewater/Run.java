@@ -45,6 +45,7 @@ final class Run {
     private final Cuts cuts;
     private final Feed feed;
     private final RowStoreLoad rowStore;
+    private final StatementLoad statements;
     private final Analysts analysts;
     private final FrontLoad front;
     private final Meter meter;
@@ -69,7 +70,9 @@ final class Run {
         feed = new Feed(ledger, logbook);
         testbed.onClose(feed::close);
         rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic);
-        analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore);
+        statements = new StatementLoad(deployment.sqlUrl(), ledger, logbook, cuts);
+        testbed.onClose(statements::close);
+        analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore, statements);
         testbed.onClose(analysts::close);
         front = new FrontLoad(
                 new Fronts(
@@ -78,7 +81,7 @@ final class Run {
                 deployment.bucket,
                 ledger,
                 logbook,
-                cuts);
+                cuts, statements);
         testbed.onClose(front::close);
         meter = new Meter(deployment::processes);
     }
@@ -95,7 +98,7 @@ final class Run {
                         .filter(any -> shown != feed.acknowledged()));
         Path files = Files.createDirectories(testbed.dir().resolve("snapshot"));
         Question.Shown all = new Question.Shown(
-                Cuts.endsOf(cuts.fresh(), plan.traffic), rowStore.correctionsSaved(), rowStore.correctionsBegun());
+                Cuts.endsOf(cuts.fresh(), plan.traffic), rowStore.correctionsSaved(), rowStore.correctionsBegun(), statements.upTo(cuts.fresh().changedAt()));
         front.download(files);
         try (PlainDuckDb plain = new PlainDuckDb(testbed.dir(), ledger, logbook)) {
             plain.check(files, all);
@@ -126,6 +129,7 @@ final class Run {
             testbed.say("warming up");
             cuts.follow(crew, timetable, logbook);
             rowStore.start(crew, context);
+            crew.offer("statement", plan.statements, statements::send);
             crew.pace("meter", 1, (number, due) -> meter.read());
             crew.pace(FrontLoad.LOAD_TABLE, plan.loadTables, (number, due) -> front.call(due));
             crew.offer(Analysts.FRESHNESS, plan.probes, (number, due) -> analysts.chaseNewEvent(feed));

@@ -56,6 +56,9 @@ public final class TidewaterBenchmark extends Benchmark {
             description = "New events a second that SQL is asked for until it has them.")
     double probes = 2;
 
+    @Option(names = "--statements", paramLabel = "N", description = "Statements a second, which in turn delete and update one event by its key.")
+    double statements;
+
     @Option(
             names = "--clients",
             paramLabel = "N",
@@ -89,7 +92,7 @@ public final class TidewaterBenchmark extends Benchmark {
     }
 
     String describe(String s3) {
-        return ("%s events a second%s, as %s with %s columns, to %s, with %s hot partitions. %s inserts and %s corrections a second."
+        return ("%s events a second%s, as %s with %s columns, to %s, with %s hot partitions. %s inserts, %s corrections and %s statements a second."
                         + " Pools: %s. S3: %s%s. Cores: %s. Seed: %s. %s s were measured, after %s s.")
                 .formatted(
                         traffic.events,
@@ -99,7 +102,7 @@ public final class TidewaterBenchmark extends Benchmark {
                         traffic.route,
                         traffic.hotPartitions,
                         traffic.inserts(),
-                        traffic.corrections,
+                        traffic.corrections, statements,
                         deployment.pools,
                         s3,
                         deployment.s3Delays ? ", with delays" : "",

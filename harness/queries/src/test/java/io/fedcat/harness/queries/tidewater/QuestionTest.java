@@ -1,5 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.table.LaneVector;
@@ -64,14 +65,33 @@ class QuestionTest {
                 .isBetween(1_000_000L, 1_100_000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStatementMustShowFromItsVersionOnAndNoSooner(boolean deletes) throws SQLException {
+        Amendments.Amendment amendment = new Amendments.Amendment(ledger().event(3, 0), deletes, CompletableFuture.completedFuture(5L));
+        String sql = amendment.sql().formatted("t");
+
+        assertThat(faultsAfter(sql, new Amendments(List.of(amendment), 5))).isEmpty();
+        assertThat(faultsAfter(sql, new Amendments(List.of(amendment), 4))).contains("GROUPS");
+        assertThat(faultsAfter("SELECT 1", new Amendments(List.of(amendment), 5))).contains("GROUPS");
+    }
+
+    private Ledger ledger() {
+        return new Ledger(traffic.seed, new Timetable(traffic, Instant.parse("2026-01-01T00:00:00Z")));
+    }
+
     private List<String> faultsAfter(String damage) throws SQLException {
-        Ledger ledger = new Ledger(traffic.seed, new Timetable(traffic, Instant.parse("2026-01-01T00:00:00Z")));
+        return faultsAfter(damage, Amendments.NONE);
+    }
+
+    private List<String> faultsAfter(String damage, Amendments amendments) throws SQLException {
+        Ledger ledger = ledger();
         // Events that are due just now are there too, so that every key that may be asked for exists.
         LaneVector ends = ledger.timetable().countsBefore(NOW_MS);
         for (int lane = 0; lane < Timetable.LANES; lane++) {
             ends = ends.with(lane, ends.get(lane) + 1);
         }
-        Question.Shown shown = new Question.Shown(ends, 0, 0);
+        Question.Shown shown = new Question.Shown(ends, 0, 0, amendments);
         try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = database.createStatement()) {
             fill(database, ledger, ends);
