@@ -1,5 +1,10 @@
 package io.fedcat.workers;
 
+import io.fedcat.stores.Stores;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -88,6 +93,24 @@ class BadRecordsIT extends OnOneTable {
         shipments.moveEverythingToFiles();
         assertSound();
         assertThat(valuesOf(new KeptBadRecords(shipments.context("operator")))).isEqualTo(BAD);
+    }
+
+    @Test
+    void aLostDeadFileHidesNone() throws IOException {
+        Sweep.run(shipments.context("operator"));
+        append(BAD);
+        shipments.ingest(LOG, 20);
+        try (Stream<Path> files = Files.walk(Path.of(shipments.table().source(FILES).location()))) {
+            assertThat(files.filter(file -> file.toString().endsWith(".dead")).map(file -> file.toFile().delete()))
+                    .containsExactly(true);
+        }
+
+        try (Stores forgetful = new Stores()) {
+            KeptBadRecords kept = new KeptBadRecords(
+                    WorkerContext.of(shipments.context("operator").client(), forgetful, shipments.name(), "operator"));
+            assertThat(valuesOf(kept)).isEqualTo(BAD);
+            assertThat(kept.doubt()).isPresent();
+        }
     }
 
     @Test

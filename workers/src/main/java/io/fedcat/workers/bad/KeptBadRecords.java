@@ -1,5 +1,10 @@
 package io.fedcat.workers.bad;
 
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.Stores;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.Optional;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.Table;
@@ -20,7 +25,8 @@ import java.util.stream.Collectors;
 public final class KeptBadRecords {
     private final Set<Long> liveTokens;
     private final Table table;
-    private final DeadSet dead;
+    private final Predicate<Origin> wasSaved;
+    private @Nullable String doubt;
     private final BadRecordFiles files;
     private final List<String> names;
     private final List<String> settled = new ArrayList<>();
@@ -34,7 +40,12 @@ public final class KeptBadRecords {
         this.names = files.names();
         this.liveTokens = catalog.claims().stream().map(Claim::token).collect(Collectors.toSet());
         this.table = catalog.table();
-        this.dead = context.stores().deadRows().of(table);
+        this.wasSaved = savedAmong(context.stores());
+    }
+
+    /** Why the records may include some that were published as rows after all. */
+    public Optional<String> doubt() {
+        return Optional.ofNullable(doubt);
     }
 
     /**
@@ -55,7 +66,7 @@ public final class KeptBadRecords {
                 continue;
             }
             List<BadRecord> saved = all.stream()
-                    .filter(record -> dead.contains(record.origin()))
+                    .filter(record -> wasSaved.test(record.origin()))
                     .toList();
             for (BadRecord record : saved) {
                 if (seen.add(record.origin())) {
@@ -63,7 +74,8 @@ public final class KeptBadRecords {
                 }
             }
             // What was set aside after the backup of a restored table may have no other copy.
-            if (saved.size() == all.size() || (!isUnderWay(name) && tokenOf(name) >= table.restoredAt())) {
+            boolean isWhole = saved.size() == all.size() && (doubt == null || !isUnderWay(name));
+            if (isWhole || (!isUnderWay(name) && tokenOf(name) >= table.restoredAt())) {
                 settled.add(name);
             }
         }
@@ -74,6 +86,16 @@ public final class KeptBadRecords {
     public void discard() {
         settled.forEach(files::delete);
         settled.clear();
+    }
+
+    /** The records have no other copy, so a lost dead file must not hide them. */
+    private Predicate<Origin> savedAmong(Stores stores) {
+        try {
+            return stores.deadRows().of(table)::contains;
+        } catch (MissingDataException e) {
+            doubt = e.getMessage();
+            return origin -> true;
+        }
     }
 
     private boolean isUnderWay(String name) {

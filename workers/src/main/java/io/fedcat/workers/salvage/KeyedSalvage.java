@@ -1,5 +1,6 @@
 package io.fedcat.workers.salvage;
 
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
@@ -26,6 +27,17 @@ import java.util.stream.Stream;
 /** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, and voids the key indexes. */
 final class KeyedSalvage {
     private KeyedSalvage() {}
+
+    /** Records that were published unresolved would show twice under their keys if the dead file came back. */
+    static void requireResolvable(Losses losses, List<Change> changes) {
+        if (!losses.deadFiles().isEmpty() && changes.stream().anyMatch(Publish.class::isInstance)) {
+            throw new MissingDataException(
+                    ("expected to resolve the keys of the records that the salvage publishes; found that the dead file %1$s is lost. Put it"
+                                    + " back from a copy. If there is none, run 'fedcat table upsert %2$s --off', then this salvage again,"
+                                    + " and then 'fedcat backup export %2$s DIR'")
+                            .formatted(losses.deadFiles().get(0).path(), losses.table().name()));
+        }
+    }
 
     /** @param changes the rest of the commit */
     static Edit editFor(Stores stores, Table table, long token, List<Change> changes) {

@@ -80,6 +80,7 @@ public final class TableSalvager {
             });
             if (!changes.isEmpty()) {
                 if (table.keyed()) {
+                    KeyedSalvage.requireResolvable(losses, changes);
                     changes.add(
                             0,
                             KeyedSalvage.editFor(
