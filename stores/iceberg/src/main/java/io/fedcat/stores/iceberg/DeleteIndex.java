@@ -1,5 +1,9 @@
 package io.fedcat.stores.iceberg;
 
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.file.DataFileStream;
+import java.io.InputStream;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ManifestListPointer;
@@ -38,6 +42,9 @@ final class DeleteIndex implements ManifestCache.Sized {
 
     private static final int HEAP_PER_FILE = 1000;
     private static final int MOST_DIGITS = 38;
+
+    private static final List<String> COLUMNS = List.of(
+            "content", "file_path", "file_format", "partition", "record_count", "file_size_in_bytes", "referenced_data_file", "content_offset", "content_size_in_bytes");
 
     /**
      * @param partition its spec's id and its values, or nothing if the spec has no fields
@@ -98,8 +105,9 @@ final class DeleteIndex implements ManifestCache.Sized {
     private void add(ManifestFile manifest) {
         PartitionSpec spec = specOf(manifest);
         try (ManifestReader<DeleteFile> files =
-                ManifestFiles.readDeleteManifest(manifest, BoundedAvroIO.forKeeping(io), Map.of(spec.specId(), spec))) {
-            files.forEach(file -> add(file.copyWithoutStats(), spec));
+                ManifestFiles.readDeleteManifest(manifest, BoundedAvroIO.forKeeping(io), Map.of(spec.specId(), spec)).select(COLUMNS)) {
+            Map<String, List<Integer>> keys = equalityIdsIn(manifest);
+            files.forEach(file -> add(file.copyWithoutStats(), spec, keys.getOrDefault(file.location(), List.of())));
         } catch (StoreException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -107,11 +115,14 @@ final class DeleteIndex implements ManifestCache.Sized {
         }
     }
 
-    private void add(DeleteFile file, PartitionSpec spec) {
+    private void add(DeleteFile file, PartitionSpec spec, List<Integer> keys) {
         if (file.format() != FileFormat.PARQUET && file.format() != FileFormat.PUFFIN) {
             throw new StoreException("expected delete files in Parquet, or deletion vectors; found " + file.location());
         }
         boolean byEquality = file.content() == FileContent.EQUALITY_DELETES;
+        if (byEquality && keys.isEmpty()) {
+            throw new StoreException("expected an equality delete file to name its fields; found none for " + file.location());
+        }
         equalityRows += byEquality ? file.recordCount() : 0;
         if (equalityRows > MAX_EQUALITY_ROWS) {
             throw new StoreException(
@@ -122,7 +133,7 @@ final class DeleteIndex implements ManifestCache.Sized {
                 file,
                 partitionOf(file, spec),
                 byEquality
-                        ? file.equalityFieldIds().stream()
+                        ? keys.stream()
                                 .map(id -> keyOf(id, spec.schema(), file))
                                 .toList()
                         : List.of());
@@ -136,6 +147,23 @@ final class DeleteIndex implements ManifestCache.Sized {
                     .computeIfAbsent(delete.partition(), partition -> new ArrayList<>())
                     .add(delete);
         }
+    }
+
+    /** By the delete files' paths. PyIceberg 0.11's manifests have them as longs, on which Iceberg's own reader fails. */
+    private Map<String, List<Integer>> equalityIdsIn(ManifestFile manifest) throws IOException {
+        Map<String, List<Integer>> found = new HashMap<>();
+        try (InputStream in = BoundedAvroIO.forKeeping(io).newInputFile(manifest).newStream();
+                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
+            for (GenericRecord entry : entries) {
+                GenericRecord file = (GenericRecord) entry.get("data_file");
+                if (file.hasField("equality_ids") && file.get("equality_ids") instanceof List<?> ids) {
+                    found.put(
+                            file.get("file_path").toString(),
+                            ids.stream().map(id -> Math.toIntExact(((Number) id).longValue())).toList());
+                }
+            }
+        }
+        return found;
     }
 
     /** A data file may be older or younger than a widening of the field. */

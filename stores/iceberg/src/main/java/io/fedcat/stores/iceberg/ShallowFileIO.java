@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.error.StoreException;
+import org.apache.iceberg.exceptions.ValidationException;
+import java.util.function.Supplier;
 import java.util.Map;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.io.FileInfo;
@@ -29,12 +32,22 @@ record ShallowFileIO(SupportsPrefixOperations io) implements SupportsPrefixOpera
 
     @Override
     public InputFile newInputFile(String path) {
-        return io.newInputFile(path);
+        return opening(path, () -> io.newInputFile(path));
     }
 
     @Override
     public InputFile newInputFile(String path, long length) {
-        return io.newInputFile(path, length);
+        return opening(path, () -> io.newInputFile(path, length));
+    }
+
+    /** Somebody else's manifest may list a file in another kind of store, and each FileIO has exceptions of its own for that. */
+    private static InputFile opening(String path, Supplier<InputFile> open) {
+        try {
+            return open.get();
+        } catch (ValidationException | IllegalArgumentException e) {
+            throw new StoreException(
+                    "expected all of a table's files in the kind of store that has its metadata; found " + path, e);
+        }
     }
 
     @Override

@@ -407,11 +407,11 @@ class AttachedTableTest {
 
     @Test
     void aKeyThatOlderFilesLackIsRefusedAndSoIsATypeThatNoColumnCanHave() throws Exception {
-        PlainIceberg theirs = partitionedTable(2);
+        PlainIceberg theirs = partitionedTable(3);
         append(theirs, "a.parquet", 700);
         theirs.table()
                 .updateSchema()
-                .addColumn("seal", Types.FixedType.ofLength(4))
+                .addColumn("seal", Types.VariantType.get())
                 .addColumn("number", Types.LongType.get())
                 .commit();
 
@@ -419,7 +419,7 @@ class AttachedTableTest {
                 events().change("note", "seal", "binary"),
                 Map.of("id", "number"),
                 List.of(),
-                "found fixed[4]",
+                "found variant",
                 "'id' is a key");
     }
 
@@ -555,6 +555,32 @@ class AttachedTableTest {
         assertThat(masksOf(first, snapshotOf(beforeDeletes))).isEqualTo("eu {}, us {}");
         assertThat(store(first).inspectLater(last, theirs.current().metadataFileLocation()))
                 .isEmpty();
+    }
+
+    @Test
+    void bytesOfAFixedLengthAreBinary() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        append(theirs, "a.parquet", 700);
+        theirs.table().updateSchema().addColumn("seal", Types.FixedType.ofLength(4)).commit();
+
+        assertThat(match(events().change("note", "seal", "binary"), Map.of(), List.of()).mapping()).containsEntry("seal", "3");
+    }
+
+    @Test
+    void aManifestMayHaveItsEqualityIdsAsLongs() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        theirs.table().newAppend().appendFile(fourRows(theirs, "eu.parquet", "eu")).commit();
+        theirs.table().newRowDelta().addDeletes(deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2).build()).commit();
+        Path manifest = Path.of(theirs.table().currentSnapshot().deleteManifests(theirs.io()).get(0).path());
+        String asInts = Files.readString(manifest, StandardCharsets.ISO_8859_1);
+        // Avro encodes both alike. The shorter description keeps the header's length.
+        String asLongs = asInts.replace("\"int\",\"element-id\":136", "\"long\",\"element-id\":136")
+                .replace("comparison field IDs", "comparison field ID");
+        assertThat(asLongs).hasSameSizeAs(asInts).isNotEqualTo(asInts);
+        Files.writeString(manifest, asLongs, StandardCharsets.ISO_8859_1);
+
+        Fixture events = attach();
+        assertThat(masksOf(events, snapshotOf(events))).isEqualTo("eu {1}");
     }
 
     @Test

@@ -36,6 +36,7 @@ public final class IcebergTypes {
         return switch (type.typeId()) {
             case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, STRING, UUID, BINARY ->
                 Optional.of(ColumnType.parse(type.toString()));
+            case FIXED -> Optional.of(ColumnType.of(ColumnType.Kind.BINARY));
             case STRUCT, LIST, MAP -> toNestedType(type);
             default -> Optional.empty();
         };
