@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -93,6 +94,9 @@ public interface FileStore extends Store {
 
     /** Checks one file, and streams its rows. */
     BatchReader batches(DataFile file, Projection columns);
+
+    /** Reads only the origins of a file of this store's own, or of its cache. */
+    OriginRuns originsOf(DataFile file);
 
     /** The same rows one by one. */
     default RowReader read(DataFile file, Projection columns) {

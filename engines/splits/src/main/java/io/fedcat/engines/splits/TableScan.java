@@ -1,5 +1,6 @@
 package io.fedcat.engines.splits;
 
+import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -144,7 +145,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             return Optional.of(mask(stores, split));
         }
         try {
-            return Optional.of(stores.cache(table).fetch(() -> mask(stores, split), late -> {}));
+            return Optional.of(mask(stores, split));
         } catch (StoreException goneDamagedOrSilent) {
             return Optional.empty();
         }
@@ -199,7 +200,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public RoaringBitmap mask(Stores stores, Split split) {
         Source source = table.source(split.source());
         return split instanceof Split.OfCache cached
-                ? stores.deadRows().maskOfCached(table, source, cached.ranges(), cached.file())
+                ? stores.deadRows().maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached))
                 : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
     }
 
@@ -273,6 +274,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         try (Stream<Split> splits = splits(stores)) {
             return RowReader.concat(splits.toList(), split -> read(stores, split));
         }
+    }
+
+    private OriginRuns originsOf(Stores stores, Split.OfCache cached) {
+        return stores.cache(table).fetch(() -> stores.files(table, cacheHome()).originsOf(cached.file()), late -> {});
     }
 
     private boolean isSound(Stores stores, Split.OfFile cached) {

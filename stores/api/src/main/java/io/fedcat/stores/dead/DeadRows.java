@@ -1,5 +1,13 @@
 package io.fedcat.stores.dead;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fedcat.model.change.LaneRange;
@@ -25,8 +33,17 @@ import org.roaringbitmap.RoaringBitmap;
  * costs only its new deaths. It is safe for any number of threads, and reads nothing for a table that has no dead row.
  */
 public final class DeadRows {
-    /** A file, or a list of dead files, or a data file with a dead file. */
-    private record Key(Tenancy store, @Nullable String dataFile, List<DeadFile> dead) {}
+    private record FileKey(Tenancy store, String path) {}
+
+    private record SetKey(Tenancy store, List<DeadFile> dead) {}
+
+    private record ChangeKey(Tenancy store, List<DeadFile> from, List<DeadFile> to) {}
+
+    /** Origins return to life if the second cut is the older one, or after a reset. */
+    private record Change(DeadSet died, DeadSet revived) {}
+
+    /** @param ranges for a cached file of a log, the positions for which it is known to be right. Otherwise there are none. */
+    private record Mask(List<DeadFile> dead, List<LaneRange> ranges, RoaringBitmap rows) {}
 
     private record Known(Object value, long bytes) {}
 
@@ -35,12 +52,26 @@ public final class DeadRows {
 
     private static final Known FAILED = new Known(new Failure(), 0);
 
+    /** A busy table has several cuts a second, and what is worked out for one is soon of no use. */
+    private static final Duration CUT_LIFE = Duration.ofSeconds(5);
+
+    private static final Duration FILE_LIFE = Duration.ofDays(1);
+    private static final int HEAP_PER_RANGE = 48;
+
     private final Stores stores;
-    private final AsyncCache<Key, Known> known = Caffeine.newBuilder()
+    private final AsyncCache<Object, Known> known = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
-            .<Key, Known>weigher((key, value) -> (int) Math.min(Integer.MAX_VALUE, 500 + value.bytes))
+            .<Object, Known>weigher((key, value) -> weightOf(value.bytes))
+            .expireAfter(Expiry.<Object, Known>accessing((key, value) -> isOfOneCut(key) ? CUT_LIFE : FILE_LIFE))
             .executor(Runnable::run)
             .buildAsync();
+
+    /** Each file's mask in the cut that was last asked about. */
+    private final Cache<FileKey, Mask> masks = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+            .<FileKey, Mask>weigher((key, mask) -> weightOf(mask.rows.getLongSizeInBytes() + (long) HEAP_PER_RANGE * mask.ranges.size()))
+            .executor(Runnable::run)
+            .build();
 
     public DeadRows(Stores stores) {
         this.stores = stores;
@@ -73,7 +104,7 @@ public final class DeadRows {
         Source home = table.editStore().orElseThrow();
         int last = files.size() - 1;
         return remembered(
-                new Key(Tenancy.of(table, home), null, List.copyOf(files)),
+                new SetKey(Tenancy.of(table, home), files),
                 DeadSet.class,
                 DeadSet::heapBytes,
                 () -> last == 0
@@ -89,50 +120,96 @@ public final class DeadRows {
      * @param file as it was listed for this table, since the ranges of its origins spare most files the reading
      */
     public RoaringBitmap mask(Table table, Source source, DataFile file) {
-        RoaringBitmap mask = new RoaringBitmap();
         if (source.showsAttachedTable()) {
             return source.hasOwnersDeletes()
                     ? stores.files(table, source)
                             .ownersDeletes(Objects.requireNonNull(source.files().snapshot()), file)
                             .clone()
-                    : mask;
+                    : new RoaringBitmap();
         }
-        for (DeadFile each : table.edits().ofOrigins()) {
-            List<DeadFile> one = List.of(each);
-            mask.or(remembered(
-                    new Key(Tenancy.of(table, source), file.path(), one),
-                    RoaringBitmap.class,
-                    RoaringBitmap::getLongSizeInBytes,
-                    () -> {
-                        DeadSet dead = of(table, one);
-                        return dead.mostIn(file) == 0
-                                ? new RoaringBitmap()
-                                : runsOf(table, source, file).rowsOf(dead);
-                    }));
-        }
-        return mask;
+        return mask(table, source, file, List.of(), dead -> dead.mostIn(file) > 0, () -> stores.files(table, source).originsOf(file));
     }
 
-    /** The mask of a cached file with these positions of a log or a row store. A log's positions are its rows' origins. */
-    public RoaringBitmap maskOfCached(Table table, Source lanes, List<LaneRange> ranges, DataFile file) {
-        DeadSet dead = of(table);
-        boolean isSpared = dead.isEmpty()
-                || (lanes.kind() == SourceKind.LOG
-                        && ranges.stream().allMatch(range -> dead.countIn(lanes.name(), range) == 0));
-        return isSpared ? new RoaringBitmap() : mask(table, table.editStore().orElseThrow(), file);
+    /**
+     * The mask of a cached file with these positions of a log or a row store. A log's positions are its rows' origins.
+     *
+     * @param origins reads the file's, if they are needed and not known
+     */
+    public RoaringBitmap maskOfCached(Table table, Source lanes, List<LaneRange> ranges, DataFile file, Supplier<OriginRuns> origins) {
+        if (table.edits().dead().isEmpty()) {
+            return new RoaringBitmap();
+        }
+        List<LaneRange> positions = lanes.kind() == SourceKind.LOG ? ranges : List.of();
+        Predicate<DeadSet> mayHave = dead -> positions.isEmpty() || positions.stream().anyMatch(range -> dead.countIn(lanes.name(), range) > 0);
+        return mask(table, table.editStore().orElseThrow(), file, positions, mayHave, origins);
     }
 
-    private OriginRuns runsOf(Table table, Source source, DataFile file) {
-        return remembered(
-                new Key(Tenancy.of(table, source), file.path(), List.of()),
-                OriginRuns.class,
-                OriginRuns::heapBytes,
-                () -> OriginRuns.of(
-                        stores.files(table, source).batches(file, Projection.of(table, source, List.of()))));
+    private RoaringBitmap mask(Table table, Source source, DataFile file, List<LaneRange> ranges, Predicate<DeadSet> mayHave, Supplier<OriginRuns> origins) {
+        List<DeadFile> dead = table.edits().dead();
+        if (dead.isEmpty()) {
+            return new RoaringBitmap();
+        }
+        FileKey key = new FileKey(Tenancy.of(table, source), file.path());
+        Optional<Mask> last = Optional.ofNullable(masks.getIfPresent(key)).filter(mask -> haveSamePositions(mask.ranges, ranges));
+        if (last.isPresent() && last.get().dead.equals(dead)) {
+            return last.get().rows.clone();
+        }
+        Function<DeadSet, RoaringBitmap> rowsOf = some -> !some.isEmpty() && mayHave.test(some)
+                ? remembered(key, OriginRuns.class, OriginRuns::heapBytes, origins).rowsOf(some)
+                : new RoaringBitmap();
+        Optional<Change> change = last.flatMap(mask -> changeSince(table, mask.dead));
+        RoaringBitmap rows = rowsOf.apply(change.map(Change::died).orElseGet(() -> of(table)));
+        if (change.isPresent()) {
+            rows.or(last.orElseThrow().rows);
+            rows.andNot(rowsOf.apply(change.get().revived));
+        }
+        masks.put(key, new Mask(dead, ranges, rows));
+        return rows.clone();
+    }
+
+    /** Empty unless the other cut's dead files are still remembered, since they may have been collected by now. */
+    private Optional<Change> changeSince(Table table, List<DeadFile> before) {
+        List<DeadFile> now = table.edits().dead();
+        Tenancy store = Tenancy.of(table, table.editStore().orElseThrow());
+        List<DeadSet> replaced = new ArrayList<>();
+        for (DeadFile file : before) {
+            if (!file.holdsGraves() && !now.contains(file)) {
+                Known found = known.synchronous().getIfPresent(new SetKey(store, List.of(file)));
+                if (found == null || !(found.value instanceof DeadSet set)) {
+                    return Optional.empty();
+                }
+                replaced.add(set);
+            }
+        }
+        return Optional.of(remembered(
+                new ChangeKey(store, before, now),
+                Change.class,
+                change -> change.died.heapBytes() + change.revived.heapBytes(),
+                () -> {
+                    DeadSet came = of(table, now.stream().filter(file -> !before.contains(file)).toList());
+                    DeadSet went = replaced.stream().reduce(DeadSet.NONE, DeadSet::plus);
+                    DeadSet revived = went.minus(came);
+                    return new Change(came.minus(went), revived.isEmpty() ? revived : revived.minus(of(table)));
+                }));
+    }
+
+    private static boolean haveSamePositions(List<LaneRange> some, List<LaneRange> others) {
+        return some.size() == others.size()
+                && IntStream.range(0, some.size()).allMatch(i -> some.get(i).lane() == others.get(i).lane()
+                        && some.get(i).from() == others.get(i).from()
+                        && some.get(i).to() == others.get(i).to());
+    }
+
+    private static boolean isOfOneCut(Object key) {
+        return key instanceof ChangeKey || (key instanceof SetKey set && set.dead.size() > 1);
+    }
+
+    private static int weightOf(long bytes) {
+        return (int) Math.min(Integer.MAX_VALUE, 500 + bytes);
     }
 
     /** Threads that want one value wait for the first. No lock is held meanwhile, since a value is made of others. */
-    private <T> T remembered(Key key, Class<T> type, ToLongFunction<T> bytes, Supplier<T> make) {
+    private <T> T remembered(Object key, Class<T> type, ToLongFunction<T> bytes, Supplier<T> make) {
         CompletableFuture<Known> own = new CompletableFuture<>();
         CompletableFuture<Known> first = known.asMap().putIfAbsent(key, own);
         Known found = first == null ? FAILED : first.join();

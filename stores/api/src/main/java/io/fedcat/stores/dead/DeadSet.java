@@ -10,7 +10,6 @@ import io.fedcat.stores.row.Origin;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,27 +28,6 @@ public final class DeadSet {
     public static final DeadSet NONE = new DeadSet(new TreeMap<>());
 
     private static final int FORMAT = 1;
-    private static final long BLOCK_POSITIONS = 1L << 32;
-
-    /** The positions of a lane that share their upper 32 bits. */
-    private record Block(String source, int lane, int high) implements Comparable<Block> {
-        private static final Comparator<Block> ORDER = Comparator.comparing(Block::source)
-                .thenComparingInt(Block::lane)
-                .thenComparingInt(Block::high);
-
-        static Block of(String source, int lane, long position) {
-            return new Block(source, lane, (int) (position >> 32));
-        }
-
-        long first() {
-            return high * BLOCK_POSITIONS;
-        }
-
-        @Override
-        public int compareTo(Block other) {
-            return ORDER.compare(this, other);
-        }
-    }
 
     /** No bitmap is empty. Sets share them. */
     private final NavigableMap<Block, RoaringBitmap> blocks;
@@ -76,6 +54,12 @@ public final class DeadSet {
         return low != null && low.contains((int) origin.position());
     }
 
+    /** The lower 32 bits of a block's dead positions, if it has any. It must not be changed. */
+    @Nullable
+    RoaringBitmap in(Block block) {
+        return blocks.get(block);
+    }
+
     /** The batches without their dead rows. */
     public BatchReader dropFrom(BatchReader batches) {
         return isEmpty() ? batches : batches.map(this::dropFrom);
@@ -88,9 +72,9 @@ public final class DeadSet {
         for (int row = 0; row < batch.size() && !isEmpty(); row++) {
             long position = batch.originPosition(row);
             if (block == null
-                    || block.lane != batch.originLane(row)
-                    || block.high != (int) (position >> 32)
-                    || !block.source.equals(batch.originSource(row))) {
+                    || block.lane() != batch.originLane(row)
+                    || block.high() != (int) (position >> 32)
+                    || !block.source().equals(batch.originSource(row))) {
                 block = Block.of(batch.originSource(row), batch.originLane(row), position);
                 low = blocks.get(block);
             }
@@ -124,7 +108,7 @@ public final class DeadSet {
     public void forEach(Consumer<Origin> action) {
         blocks.forEach((block, low) -> low.stream()
                 .forEach(position -> action.accept(
-                        new Origin(block.source, block.lane, block.first() + Integer.toUnsignedLong(position)))));
+                        new Origin(block.source(), block.lane(), block.first() + Integer.toUnsignedLong(position)))));
     }
 
     /** How many positions of a range of a lane are dead. */
@@ -151,7 +135,7 @@ public final class DeadSet {
                 file.rows(),
                 countIn(
                         blocks,
-                        block -> isWithin(sources, block.source) && isWithin(lanes, block.lane),
+                        block -> isWithin(sources, block.source()) && isWithin(lanes, block.lane()),
                         positions == null ? 0 : (Long) positions.least(),
                         positions == null ? Long.MAX_VALUE : (Long) positions.most()));
     }
@@ -160,9 +144,9 @@ public final class DeadSet {
         long count = 0;
         for (Map.Entry<Block, RoaringBitmap> entry : some.entrySet()) {
             long base = entry.getKey().first();
-            if (last >= base && first - base < BLOCK_POSITIONS && counts.test(entry.getKey())) {
+            if (last >= base && first - base < Block.POSITIONS && counts.test(entry.getKey())) {
                 count += entry.getValue()
-                        .rangeCardinality(Math.max(0, first - base), Math.min(BLOCK_POSITIONS - 1, last - base) + 1);
+                        .rangeCardinality(Math.max(0, first - base), Math.min(Block.POSITIONS - 1, last - base) + 1);
             }
         }
         return count;
@@ -196,11 +180,11 @@ public final class DeadSet {
     public DeadSet renamed(String source, IntToLongFunction below, String name) {
         NavigableMap<Block, RoaringBitmap> copied = new TreeMap<>();
         blocks.forEach((block, low) -> {
-            long positions = block.source.equals(source) ? below.applyAsLong(block.lane) - block.first() : 0;
+            long positions = block.source().equals(source) ? below.applyAsLong(block.lane()) - block.first() : 0;
             if (positions > Integer.toUnsignedLong(low.first())) {
                 copied.put(
-                        new Block(name, block.lane, block.high),
-                        positions < BLOCK_POSITIONS ? RoaringBitmap.remove(low, positions, BLOCK_POSITIONS) : low);
+                        new Block(name, block.lane(), block.high()),
+                        positions < Block.POSITIONS ? RoaringBitmap.remove(low, positions, Block.POSITIONS) : low);
             }
         });
         return new DeadSet(copied);
@@ -208,7 +192,7 @@ public final class DeadSet {
 
     public DeadSet inLanes(IntPredicate lanes) {
         NavigableMap<Block, RoaringBitmap> some = new TreeMap<>(blocks);
-        some.keySet().removeIf(block -> !lanes.test(block.lane));
+        some.keySet().removeIf(block -> !lanes.test(block.lane()));
         return new DeadSet(some);
     }
 
@@ -224,7 +208,7 @@ public final class DeadSet {
         blocks.forEach((block, low) -> {
             ByteBuffer bitmap = ByteBuffer.allocate(low.serializedSizeInBytes());
             low.serialize(bitmap);
-            out.text(block.source).number(block.lane).number(block.high).bytes(bitmap.array());
+            out.text(block.source()).number(block.lane()).number(block.high()).bytes(bitmap.array());
         });
         return out.toArray();
     }
@@ -267,7 +251,7 @@ public final class DeadSet {
         public void add(String source, LaneRange range) {
             for (long from = range.from(); from < range.to(); ) {
                 Block block = Block.of(source, range.lane(), from);
-                long end = Math.min(range.to() - block.first(), BLOCK_POSITIONS);
+                long end = Math.min(range.to() - block.first(), Block.POSITIONS);
                 blocks.computeIfAbsent(block, none -> new RoaringBitmap()).add(from - block.first(), end);
                 from = block.first() + end;
             }

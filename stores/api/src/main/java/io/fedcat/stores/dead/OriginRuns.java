@@ -2,69 +2,109 @@ package io.fedcat.stores.dead;
 
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Which origin each row of a file has. Rows mostly keep the order in which they arrived, so it holds runs of them. */
-final class OriginRuns {
-    private static final int BYTES_PER_RUN = 40;
+/**
+ * Which row of a file has each origin. Rows mostly keep the order in which they arrived, so it holds runs: consecutive rows with
+ * consecutive positions of one lane. Finding dead rows takes time for those that lie among its origins, and not for the file's size.
+ */
+public final class OriginRuns {
+    private static final int ROW_BITS = 31;
+    private static final int HEAP_PER_BLOCK = 100;
 
-    /** Consecutive rows, with consecutive positions of one lane. */
-    private record Run(String source, int lane, long position, int length) {}
+    /** In ascending order. Each has the lower half of its first position, and below that its first row. No origin is in a file twice. */
+    private final Map<Block, long[]> runs;
 
-    private final List<Run> runs;
+    /** The first row of each run, and the number of all rows. */
+    private final RoaringBitmap starts;
 
-    private OriginRuns(List<Run> runs) {
+    private OriginRuns(Map<Block, long[]> runs, RoaringBitmap starts) {
         this.runs = runs;
+        this.starts = starts;
     }
 
     /** Reads all the batches, and closes them. */
-    static OriginRuns of(BatchReader batches) {
-        List<Run> runs = new ArrayList<>();
-        String source = "";
-        int lane = 0;
-        long position = 0;
-        int length = 0;
+    public static OriginRuns of(BatchReader batches) {
+        Builder runs = new Builder();
         try (batches) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
                 for (int row = 0; row < batch.size(); row++) {
-                    boolean sameSource = source.equals(batch.originSource(row));
-                    if (batch.originPosition(row) != position + length
-                            || batch.originLane(row) != lane
-                            || !sameSource) {
-                        runs.add(new Run(source, lane, position, length));
-                        source = sameSource ? source : batch.originSource(row).intern();
-                        lane = batch.originLane(row);
-                        position = batch.originPosition(row);
-                        length = 0;
-                    }
-                    length++;
+                    runs.add(batch.originSource(row), batch.originLane(row), batch.originPosition(row));
                 }
             }
         }
-        runs.add(new Run(source, lane, position, length));
-        return new OriginRuns(runs);
+        return runs.build();
     }
 
     /** The numbers of the rows that have these origins. */
     RoaringBitmap rowsOf(DeadSet dead) {
         RoaringBitmap rows = new RoaringBitmap();
-        long first = 0;
-        for (Run run : runs) {
-            long shift = first - run.position;
-            dead.forEach(
-                    run.source,
-                    run.lane,
-                    run.position,
-                    run.position + run.length,
-                    position -> rows.add(Math.toIntExact(position + shift)));
-            first += run.length;
-        }
+        runs.forEach((block, ofBlock) -> {
+            RoaringBitmap positions = dead.in(block);
+            if (positions != null) {
+                addRows(ofBlock, positions.getIntIterator(), rows);
+            }
+        });
         return rows;
     }
 
+    private void addRows(long[] ofBlock, PeekableIntIterator dead, RoaringBitmap rows) {
+        for (int run = 0; run < ofBlock.length; run++) {
+            dead.advanceIfNeeded((int) (ofBlock[run] >>> ROW_BITS));
+            if (!dead.hasNext()) {
+                return;
+            }
+            // No row has the highest number, so this finds the last run that begins at or before the position.
+            run = -2 - Arrays.binarySearch(ofBlock, run, ofBlock.length, peek(dead) << ROW_BITS | Integer.MAX_VALUE);
+            int first = (int) (ofBlock[run] & Integer.MAX_VALUE);
+            long shift = first - (ofBlock[run] >>> ROW_BITS);
+            for (long end = starts.nextValue(first + 1); dead.hasNext() && peek(dead) + shift < end; dead.next()) {
+                rows.add((int) (peek(dead) + shift));
+            }
+        }
+    }
+
+    private static long peek(PeekableIntIterator positions) {
+        return Integer.toUnsignedLong(positions.peekNext());
+    }
+
     long heapBytes() {
-        return (long) BYTES_PER_RUN * runs.size();
+        return starts.getLongSizeInBytes()
+                + runs.values().stream().mapToLong(some -> HEAP_PER_BLOCK + (long) Long.BYTES * some.length).sum();
+    }
+
+    /** It is given the origin of each of a file's rows, in order. */
+    public static final class Builder {
+        private final Map<Block, LongStream.Builder> runs = new HashMap<>();
+        private final RoaringBitmap starts = new RoaringBitmap();
+        private String lastSource = "";
+        private int lastLane;
+        private long nextPosition;
+        private int rows;
+
+        public void add(String source, int lane, long position) {
+            if (position != nextPosition || (int) position == 0 || lane != lastLane || !source.equals(lastSource)) {
+                runs.computeIfAbsent(Block.of(source, lane, position), none -> LongStream.builder())
+                        .add(Integer.toUnsignedLong((int) position) << ROW_BITS | rows);
+                starts.add(rows);
+                lastSource = source;
+                lastLane = lane;
+            }
+            nextPosition = position + 1;
+            rows = Math.incrementExact(rows);
+        }
+
+        public OriginRuns build() {
+            Map<Block, long[]> sorted = new HashMap<>();
+            runs.forEach((block, some) -> sorted.put(block, some.build().sorted().toArray()));
+            starts.add(rows);
+            starts.runOptimize();
+            return new OriginRuns(sorted, starts);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.parquet.OriginReader;
+import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
@@ -224,6 +226,11 @@ final class IcebergStore implements FileStore {
     public BatchReader batches(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
         return ParquetReader.open(attachedFiles.ioFor(columns), file, columns);
+    }
+
+    @Override
+    public OriginRuns originsOf(io.fedcat.stores.DataFile file) {
+        return OriginReader.read(io, new LocalFileIO(), file);
     }
 
     @Override

@@ -71,7 +71,7 @@ record SnapshotContents(
                 .filter(file -> !known.contains(file.path()))
                 .toList();
         List<Misread> found = new MisreadValueFinder().inEach(io, added, FileField.of(base.columns()));
-        if (!later.edits().dead().isEmpty() && io instanceof Uploads uploads) {
+        if (!later.edits().dead().isEmpty() && !allWritten.isEmpty() && io instanceof Uploads uploads) {
             // A mask is made from the stored file.
             uploads.await();
         }
