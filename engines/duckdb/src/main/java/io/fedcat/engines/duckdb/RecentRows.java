@@ -38,8 +38,8 @@ final class RecentRows {
     private static final long MAX_POSITIONS_OF_LANE = 131_072;
     private static final long MAX_BYTES_OF_LANE = Runtime.getRuntime().maxMemory() / 128;
 
-    /** The store stands for its location and its restores, and the edits for the dead rows, which are not kept. */
-    private record Lane(RowStore store, int lane, long schemaId, Edits edits) {}
+    /** The store stands for its location and its restores. Dead rows are kept too, so an edit changes nothing here. */
+    private record Lane(RowStore store, int lane, long schemaId) {}
 
     /** @param ranges all at one revision */
     private record Kept(List<LaneRange> ranges, List<Column> columns, List<Batch> batches) {}
@@ -111,7 +111,7 @@ final class RecentRows {
                 List<Integer> places = scan.columns().stream()
                         .map(kept.get().columns()::indexOf)
                         .toList();
-                return readerOf(kept.get().batches())
+                return stores.deadRows().of(scan.table()).dropFrom(readerOf(kept.get().batches()))
                         .map(batch -> batch.withColumns(
                                 places.stream().map(batch::column).toList()));
             }
@@ -129,7 +129,7 @@ final class RecentRows {
         Table table = scan.table();
         LaneRange first = split.ranges().get(0);
         RowStore store = stores.rows(table, table.source(split.source()));
-        Lane lane = new Lane(store, first.lane(), table.schema().id(), table.edits());
+        Lane lane = new Lane(store, first.lane(), table.schema().id());
         Kept before = Memory.KEPT.getIfPresent(lane);
         List<Column> columns = Stream.concat(
                         before == null ? Stream.empty() : before.columns().stream(), scan.columns().stream())
@@ -168,7 +168,7 @@ final class RecentRows {
 
     private boolean readInto(List<Batch> batches, TableScan scan, Split split) {
         long bytes = batches.stream().mapToLong(Batch::heapBytes).sum();
-        try (BatchReader reader = scan.batches(stores, split)) {
+        try (BatchReader reader = scan.withDeadOrigins(stores, split)) {
             for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
                 bytes += batch.heapBytes();
                 if (bytes > MAX_BYTES_OF_LANE) {

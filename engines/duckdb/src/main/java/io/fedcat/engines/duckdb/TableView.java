@@ -39,7 +39,7 @@ record TableView(
         List<Split> lanes = new ArrayList<>(recent.splits());
         long counted = 0;
         for (Split split : scan.laneSplitsThroughCache(stores, recent.rest())) {
-            OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(split) : OptionalLong.empty();
+            OptionalLong rows = scan.columns().isEmpty() ? scan.exactRows(stores, split) : OptionalLong.empty();
             if (rows.isPresent()) {
                 counted += rows.getAsLong();
             } else {
@@ -78,13 +78,13 @@ record TableView(
                 + listed.stream()
                         .filter(this::hasExactRows)
                         .flatMap(some -> some.files().stream())
-                        .mapToLong(file -> file.split().file().rows())
+                        .mapToLong(file -> file.split().file().rows() - file.dead().getLongCardinality())
                         .sum();
     }
 
     /** Nothing vouches for the counts in another writer's manifests. */
     private boolean hasExactRows(ListedFiles some) {
-        return !scan.hasDead() && !some.source().showsAttachedTable();
+        return !some.source().showsAttachedTable();
     }
 
     /** @param forCount whether the view is only counted, and {@link #rowsToAdd} is added. DuckDB would pass each row through the union. */

@@ -162,10 +162,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return split instanceof Split.OfFile file ? Optional.of(file) : Optional.empty();
     }
 
-    /** How many rows {@link #batches} would give, if that is known exactly without opening anything. */
-    public OptionalLong exactRows(Split split) {
-        return split instanceof Split.OfCache cached && cached.whole() && !hasDead()
-                ? OptionalLong.of(cached.file().rows())
+    /** How many rows {@link #batches} would give, if that is known exactly without reading any column. */
+    public OptionalLong exactRows(Stores stores, Split split) {
+        return split instanceof Split.OfCache cached && cached.whole()
+                ? maskIfKnown(stores, split).stream().mapToLong(dead -> cached.file().rows() - dead.getLongCardinality()).findAny()
                 : OptionalLong.empty();
     }
 
@@ -182,14 +182,18 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The rows of a split. Whatever an engine does not decode {@linkplain #fileToMask by itself} comes through here. */
     public BatchReader batches(Stores stores, Split split) {
-        boolean isOwn = !table.source(split.source()).showsAttachedTable();
-        DeadSet dead = isOwn ? stores.deadRows().of(table) : DeadSet.NONE;
+        DeadSet dead = isOwn(split) ? stores.deadRows().of(table) : DeadSet.NONE;
+        return dead.dropFrom(withDeadOrigins(stores, split));
+    }
+
+    /** The {@link #batches} with the rows that edits have killed, for a caller that keeps them for other cuts. */
+    public BatchReader withDeadOrigins(Stores stores, Split split) {
         if (columns.stream().noneMatch(OriginColumns::has)) {
-            return dead.dropFrom(stored(stores, split));
+            return stored(stores, split);
         }
         TableScan others = select(
                 columns.stream().filter(column -> !OriginColumns.has(column)).toList());
-        return dead.dropFrom(others.stored(stores, split)).map(batch -> OriginColumns.addTo(batch, columns, isOwn));
+        return others.stored(stores, split).map(batch -> OriginColumns.addTo(batch, columns, isOwn(split)));
     }
 
     /**
@@ -278,6 +282,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     private OriginRuns originsOf(Stores stores, Split.OfCache cached) {
         return stores.cache(table).fetch(() -> stores.files(table, cacheHome()).originsOf(cached.file()), late -> {});
+    }
+
+    private boolean isOwn(Split split) {
+        return !table.source(split.source()).showsAttachedTable();
     }
 
     private boolean isSound(Stores stores, Split.OfFile cached) {
