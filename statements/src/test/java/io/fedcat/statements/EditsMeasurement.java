@@ -1,5 +1,6 @@
 package io.fedcat.statements;
 
+import java.util.StringJoiner;
 import com.sun.management.OperatingSystemMXBean;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.duckdb.SqlEngine;
@@ -39,16 +40,19 @@ import java.util.stream.LongStream;
 
 /**
  * Times deletions by key, and scans with and without dead rows, on a table in local files whose keys are random. Its arguments are a directory
- * and how many millions of rows to make. It prints the wall time and the processor time of each run, in milliseconds.
+ * and how many millions of rows to make, and then the conditions by which to delete, one after another, such as {@code hash(id) % 100 = 0}.
+ * It prints the wall time and the processor time of each run, in milliseconds, and checks each answer.
  */
 public final class EditsMeasurement {
     private static final TableName TABLE = TableName.parse("port.events");
+    private static final int RUNS = 9;
     private static final int LANES = 64;
     private static final int RUN = 625;
     private static final int ROWS_PER_FILE = 100 * LANES * RUN;
     private static final List<String> QUERIES = List.of(
-            "SELECT port, count(*), sum(kg) FROM port.events GROUP BY 1",
-            "SELECT port, approx_count_distinct(id), avg(kg), max(seen) FROM port.events GROUP BY 1");
+            "SELECT port, count(*), sum(kg) FROM %s GROUP BY 1 ORDER BY 1",
+            "SELECT port, approx_count_distinct(id), avg(kg), max(seen) FROM %s GROUP BY 1 ORDER BY 1",
+"SELECT count(*), max(seen) FROM %s WHERE kg < 100");
 
     private EditsMeasurement() {}
 
@@ -66,33 +70,34 @@ public final class EditsMeasurement {
             SqlEngine engine = new SqlEngine(stores);
             Statements statements = new Statements(client, stores, "ana");
             CutSource plain = CutSource.of(client.cut(TABLE).join().cut());
+            StringJoiner keys = new StringJoiner(", ");
             for (long row = 0; row < 6; row++) {
-                String sql = "DELETE FROM port.events WHERE id = " + keyOf(row * files * ROWS_PER_FILE / 6 + 77);
+                long key = keyOf(row * files * ROWS_PER_FILE / 6 + 77);
+                keys.add(Long.toString(key));
+                String sql = "DELETE FROM port.events WHERE id = " + key;
                 time("delete by key", () -> statements.execute(sql).rows());
             }
-            time(
-                    "delete 1%",
-                    () -> statements
-                            .execute("DELETE FROM port.events WHERE hash(id) % 100 = 0")
-                            .rows());
-            SqlOptions usual = SqlOptions.forThisMachine();
-            SqlEngine inJava = new SqlEngine(stores, new SqlOptions(usual.threads(), usual.memoryMib(), 0));
-            CutSource edited = CutSource.newest(client);
-            for (String query : QUERIES) {
-                for (int run = 0; run < 4; run++) {
-                    time(
-                            "none dead: " + query,
-                            () -> engine.query(query, plain).toList().size());
-                    time(
-                            "1% dead:   " + query,
-                            () -> engine.query(query, edited).toList().size());
-                    time(
-                            "in Java:   " + query,
-                            () -> inJava.query(query, edited).toList().size());
+            String live = "true";
+            for (String condition : List.of(arguments).subList(2, arguments.length)) {
+                time("delete " + condition, () -> statements.execute("DELETE FROM port.events WHERE " + condition).rows());
+                live += " AND NOT (" + condition + ")";
+                for (String query : QUERIES) {
+                    String unedited = "(FROM %s WHERE id NOT IN (%s) AND %s)".formatted(TABLE, keys, live);
+                    compare(engine, query.formatted(TABLE), plain, CutSource.newest(client), engine.query(query.formatted(unedited), plain).toList());
                 }
             }
-            String sql = "DELETE FROM port.events WHERE id = " + keyOf(78);
-            time("delete by key, with 1% dead", () -> statements.execute(sql).rows());
+        }
+    }
+
+    private static void compare(SqlEngine engine, String query, CutSource plain, CutSource edited, List<?> expected) {
+        for (int run = 0; run < RUNS; run++) {
+            time("none dead: " + query, () -> engine.query(query, plain).toList().size());
+            time("some dead: " + query, () -> {
+                if (!engine.query(query, edited).toList().equals(expected)) {
+                    throw new AssertionError("a wrong answer to " + query);
+                }
+                return expected.size();
+            });
         }
     }
 
