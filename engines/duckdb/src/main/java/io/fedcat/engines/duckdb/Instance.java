@@ -49,7 +49,7 @@ final class Instance implements AutoCloseable {
             }
             try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
                 builder.withName(MaskFunction.NAME)
-                        .withParameters(DuckDBColumnType.INTEGER, DuckDBColumnType.BIGINT)
+                        .withParameters(DuckDBColumnType.INTEGER, DuckDBColumnType.UBIGINT, DuckDBColumnType.BIGINT)
                         .withReturnType(DuckDBColumnType.BOOLEAN)
                         .withVectorizedFunction(masks)
                         .register(root);

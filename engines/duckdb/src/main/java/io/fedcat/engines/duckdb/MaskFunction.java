@@ -1,5 +1,6 @@
 package io.fedcat.engines.duckdb;
 
+import java.nio.LongBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.duckdb.DuckDBDataChunkReader;
@@ -10,8 +11,8 @@ import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Lets DuckDB read a file that has dead rows by itself. Given the number of one of the present query's masks and a row's, it gives true
- * for a dead row. It leaves a live one null, since the driver takes a lock for each value that is written. See journal/decisions/dead-origins.md.
+ * Lets DuckDB read a file that has dead rows by itself. Given the number of a scan's first mask, a file's index and a row's number, it gives
+ * null for a live row, and a value for a dead one. So its whole result is one bit a row. See journal/decisions/dead-origins.md.
  */
 final class MaskFunction implements DuckDBScalarFunction {
     static final String NAME = "fedcat_mask";
@@ -22,7 +23,7 @@ final class MaskFunction implements DuckDBScalarFunction {
     synchronized String add(List<RoaringBitmap> ofFiles) {
         int first = masks.size();
         masks.addAll(ofFiles);
-        return "%s(CAST(file_index AS integer) + %s, file_row_number) IS NULL".formatted(NAME, first);
+        return "%s(%s, file_index, file_row_number) IS NULL".formatted(NAME, first);
     }
 
     void clear() {
@@ -31,28 +32,49 @@ final class MaskFunction implements DuckDBScalarFunction {
 
     @Override
     public void apply(DuckDBDataChunkReader input, DuckDBWritableVector output) {
-        DuckDBReadableVector files = input.vector(0);
-        DuckDBReadableVector rows = input.vector(1);
         int count = (int) input.rowCount();
+        LongBuffer files = VectorMemory.longsOf(input.vector(1));
+        LongBuffer rows = VectorMemory.longsOf(input.vector(2));
+        int firstMask = input.vector(0).getInt(0);
+        long[] isDead = new long[(count + Long.SIZE - 1) / Long.SIZE];
         // Rows come in ascending runs of one file, and most come in one.
-        for (int i = 0; i < count; ) {
-            int file = files.getInt(i);
-            long row = rows.getLong(i);
-            PeekableIntIterator dead = masks.get(file).getIntIterator();
-            long nextDead = -1;
-            long previous;
-            do {
-                if (nextDead < row) {
-                    dead.advanceIfNeeded((int) row);
-                    nextDead = dead.hasNext() ? dead.peekNext() : Long.MAX_VALUE;
-                }
-                if (nextDead == row) {
-                    output.setBoolean(i, true);
-                }
-                previous = row;
-                i++;
-                row = i < count && files.getInt(i) == file ? rows.getLong(i) : -1;
-            } while (row >= previous);
+        for (int from = 0; from < count; ) {
+            int to = endOfRun(files, rows, from, count);
+            mark(masks.get(firstMask + (int) files.get(from)), rows, from, to, isDead);
+            from = to;
         }
+        VectorMemory.validityOf(output).put(isDead);
+    }
+
+    private static int endOfRun(LongBuffer files, LongBuffer rows, int from, int count) {
+        int to = from + 1;
+        while (to < count && files.get(to) == files.get(to - 1) && rows.get(to) > rows.get(to - 1)) {
+            to++;
+        }
+        return to;
+    }
+
+    private static void mark(RoaringBitmap mask, LongBuffer rows, int from, int to, long[] isDead) {
+        int first = (int) rows.get(from);
+        if (rows.get(to - 1) - first == to - 1 - from) {
+            mask.forEachInRange(first, to - from, (int row) -> set(isDead, from + row - first));
+            return;
+        }
+        PeekableIntIterator dead = mask.getIntIterator();
+        long nextDead = -1;
+        for (int i = from; i < to; i++) {
+            long row = rows.get(i);
+            if (nextDead < row) {
+                dead.advanceIfNeeded((int) row);
+                nextDead = dead.hasNext() ? dead.peekNext() : Long.MAX_VALUE;
+            }
+            if (nextDead == row) {
+                set(isDead, i);
+            }
+        }
+    }
+
+    private static void set(long[] bits, int index) {
+        bits[index / Long.SIZE] |= 1L << index;
     }
 }
