@@ -1,5 +1,7 @@
 package io.fedcat.cli;
 
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.TableUtil;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -188,6 +190,33 @@ class IcebergRestIT {
                 .extracting(field -> field.name())
                 .containsExactly("id", "harbour", "port");
         assertThat(rows(table)).as("the earlier snapshot").hasSize(6).contains("3 p3");
+    }
+
+    @Test
+    void anOlderEngineGetsPositionDeletesInFormat2() throws IOException {
+        create("older.calls", "");
+        ingest("older.calls", 1, 2, 3);
+        move("older.calls", "log", "files");
+        ingest("older.calls", 4);
+        run("sql", "DELETE FROM older.calls WHERE id = 2").text();
+
+        assertThat(deletesOf(Map.of())).isEqualTo("3 [PUFFIN]");
+        assertThat(deletesOf(Map.of("header.fedcat-format-version", "2"))).isEqualTo("2 [PARQUET]");
+        assertThat(deletesOf(Map.of("header.X-Client-Version", "Apache Iceberg 1.6.1"))).isEqualTo("2 [PARQUET]");
+        assertThatThrownBy(() -> deletesOf(Map.of("header.fedcat-format-version", "1"))).hasMessageContaining("2 or 3");
+    }
+
+    private static String deletesOf(Map<String, String> settings) throws IOException {
+        Map<String, String> all = new HashMap<>(settings);
+        all.put("token", operatorSecret());
+        try (RESTCatalog engine = connect(all)) {
+            Table table = engine.loadTable(TableIdentifier.parse("older.calls"));
+            List<FileFormat> formats = new ArrayList<>();
+            try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+                tasks.forEach(task -> task.deletes().forEach(file -> formats.add(file.format())));
+            }
+            return TableUtil.formatVersion(table) + " " + formats;
+        }
     }
 
     @Test

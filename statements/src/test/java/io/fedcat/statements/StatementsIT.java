@@ -148,6 +148,24 @@ class StatementsIT {
     }
 
     @Test
+    void anOlderCutKeepsItsRowsBetweenQueriesOfNewerOnes() {
+        move("log");
+        statements.execute("INSERT INTO port.loads (id, kg) SELECT i, i % 7 FROM range(1000, 21000) t(i)");
+        String sums = "SELECT count(*), sum(id), (SELECT sum(id) FROM %1$s WHERE kg = 3) FROM %1$s";
+        CutSource whole = CutSource.of(client.cut(TABLE).join().cut());
+        List<CutSource> cuts = new ArrayList<>();
+        for (int digit = 0; digit < 5; digit++) {
+            statements.execute("DELETE FROM port.loads WHERE id % 10 = " + digit);
+            cuts.add(CutSource.of(client.cut(TABLE).join().cut()));
+        }
+
+        for (int digit : List.of(0, 1, 4, 2, 3, 0, 4)) {
+            assertThat(engine.query(sums.formatted(TABLE), cuts.get(digit)).toList())
+                    .isEqualTo(engine.query(sums.formatted("(FROM port.loads WHERE id % 10 > " + digit + ")"), whole).toList());
+        }
+    }
+
+    @Test
     void aWrongStatementChangesNothing() throws SQLException {
         long version = client.clock().join().version();
         Map.ofEntries(
