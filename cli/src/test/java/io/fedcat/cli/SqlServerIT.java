@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import io.fedcat.local.net.Port;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -288,6 +289,19 @@ class SqlServerIT {
                     .hasStackTraceContaining("fedcat-autocommit=always");
             jdbc.rollback();
             assertThat(rows(jdbc, "FROM quay.crates")).containsExactly("1,a");
+        }
+    }
+
+    @Test
+    void theCommandHasTheServerRunItsStatements() throws IOException {
+        createWithFiles("pier.crates", "pier");
+
+        assertThat(remote("--csv", "INSERT INTO pier.crates VALUES (1, 'é'), (2, 'b'); DELETE FROM pier.crates WHERE id = 2; FROM pier.crates").text())
+                .containsSubsequence("inserted\n2", "deleted\n1", "1,é");
+        remote("", "UPDATE pier.crates SET note = 'c'; INSERT INTO pier.crates VALUES (NULL, 'x')").assertFailed(ExitCode.PARTLY_DONE, "'id'");
+        remote("", "INSERT INTO pier.crates SELECT 9, content FROM read_text('%s')".formatted(dir.resolve("pay.jsonl"))).assertFailed(ExitCode.FAILED, "not allowed");
+        try (Port closed = Port.reserveAny()) {
+            run("sql --server grpc://%s:%s".formatted(Port.HOST, closed.number()), "DELETE FROM pier.crates").assertFailed(ExitCode.FAILED, "could not reach");
         }
     }
 

@@ -69,6 +69,11 @@ public final class Statements {
         return Statement.is(sql);
     }
 
+    /** @throws QueryException if it is no such statement */
+    public static Kind kindOf(String sql) {
+        return Statement.parse(sql).kind();
+    }
+
     /**
      * @throws QueryException if the statement is wrong. As after any refusal, nothing has changed.
      * @throws io.fedcat.model.error.CatalogException if the catalog refuses it, as without the privilege {@code edit}

@@ -77,7 +77,7 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
         if (server == null || server.isBlank() || local || threads != null || memoryMib != null) {
             try (Stores stores = new Stores(personalStoreSettings())) {
                 SqlEngine engine = new SqlEngine(stores, options());
-                runOn(new WithStatements(new LocalBackend(engine, this::catalog), () -> statements(stores, engine)));
+                runOn(new WithStatements(new LocalBackend(engine, this::catalog), (statement, onWork) -> statements(stores, engine).execute(statement, query -> onWork.accept(query::cancel))));
             }
         } else {
             try (SqlServerClient client = connect(server)) {
@@ -90,22 +90,15 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
         return 0;
     }
 
-    /** Only a statement needs the catalog and the stores then. */
     private void runWith(SqlServerClient client) throws IOException {
-        List<Stores> opened = new ArrayList<>();
-        try {
-            runOn(new WithStatements(new ServerBackend(client), () -> {
-                // The statement must not change a table of another catalog than the queries show.
-                client.expect(catalog().catalogTag().join());
-                new ServerBackend(client).tables();
-                if (opened.isEmpty()) {
-                    opened.add(new Stores(personalStoreSettings()));
-                }
-                return statements(opened.get(0), new SqlEngine(opened.get(0), options()));
-            }));
-        } finally {
-            opened.forEach(Stores::close);
-        }
+        runOn(new WithStatements(new ServerBackend(client), (statement, onWork) -> {
+            Statements.Kind kind = Statements.kindOf(statement);
+            SqlServerClient.Executed done = client.execute(statement, onWork);
+            if (done.rows() > 0) {
+                changed();
+            }
+            return new Statements.Result(kind, done.rows(), done.version());
+        }));
     }
 
     private Statements statements(Stores stores, SqlEngine engine) {

@@ -1,5 +1,6 @@
 package io.fedcat.cli.query;
 
+import java.util.function.Consumer;
 import io.fedcat.cli.query.Backend.Rows;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
@@ -10,8 +11,13 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs UPDATE, DELETE and INSERT in this process, which learns their versions, and passes queries on. */
-record WithStatements(Backend queries, Supplier<Statements> statements) implements Backend {
+/** Shows the outcome of an UPDATE, a DELETE or an INSERT as a row, and passes queries on. */
+record WithStatements(Backend queries, Executor statements) implements Backend {
+    interface Executor {
+        /** @param onWork is given, for each piece of work, what another thread may run to cancel it */
+        Statements.Result execute(String sql, Consumer<Runnable> onWork);
+    }
+
     @Override
     public Rows query(String sql, @Nullable Long version) {
         if (!Statements.isStatement(sql)) {
@@ -31,24 +37,24 @@ record WithStatements(Backend queries, Supplier<Statements> statements) implemen
 
     /** It begins when its result is first asked for, since only then can it be cancelled. */
     private static final class Run {
-        private final Supplier<Statements> statements;
+        private final Executor statements;
         private final String sql;
-        private volatile @Nullable QueryResult reading;
+        private volatile @Nullable Runnable cancelWork;
         private volatile boolean cancelled;
         private Statements.@Nullable Result result;
         private boolean given;
 
-        Run(Supplier<Statements> statements, String sql) {
+        Run(Executor statements, String sql) {
             this.statements = statements;
             this.sql = sql;
         }
 
         Statements.Result result() {
             if (result == null) {
-                result = statements.get().execute(sql, query -> {
-                    reading = query;
+                result = statements.execute(sql, cancel -> {
+                    cancelWork = cancel;
                     if (cancelled) {
-                        query.cancel();
+                        cancel.run();
                     }
                 });
             }
@@ -73,10 +79,7 @@ record WithStatements(Backend queries, Supplier<Statements> statements) implemen
 
         void cancel() {
             cancelled = true;
-            QueryResult query = reading;
-            if (query != null) {
-                query.cancel();
-            }
+            Optional.ofNullable(cancelWork).ifPresent(Runnable::run);
         }
     }
 }

@@ -1,5 +1,10 @@
 package io.fedcat.engines.flight.client;
 
+import io.fedcat.model.error.CatalogException;
+import org.apache.arrow.flight.FlightStatusCode;
+import java.net.ConnectException;
+import java.util.function.Consumer;
+import io.grpc.Context;
 import io.fedcat.engines.flight.link.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,14 +83,24 @@ public final class SqlServerClient implements AutoCloseable {
 
     /** Has the server run an UPDATE, a DELETE or an INSERT, and waits until it is saved. It fails as a {@link RemoteResult} does. */
     public Executed execute(String sql) {
+        return execute(sql, cancel -> {});
+    }
+
+    /** @param onStart is given what another thread may run to cancel it */
+    public Executed execute(String sql, Consumer<Runnable> onStart) {
         CallHeaders headers = headers();
         headers.insert(Request.AUTOCOMMIT, "always");
+        Action action = new Action(Statement.EXECUTE, sql.getBytes(StandardCharsets.UTF_8));
         List<Result> results = new ArrayList<>();
-        try {
-            flight.doAction(new Action(Statement.EXECUTE, sql.getBytes(StandardCharsets.UTF_8)), new HeaderCallOption(headers))
-                    .forEachRemaining(results::add);
+        try (Context.CancellableContext call = Context.current().withCancellation()) {
+            onStart.accept(() -> call.cancel(null));
+            call.run(() -> flight.doAction(action, new HeaderCallOption(headers)).forEachRemaining(results::add));
         } catch (FlightRuntimeException e) {
-            throw RemoteResult.explain(url, e);
+            RuntimeException why = RemoteResult.explain(url, e);
+            boolean wasRefused = why instanceof CatalogException
+                    || e.status().code() == FlightStatusCode.INVALID_ARGUMENT
+                    || e.status().cause() instanceof ConnectException;
+            throw wasRefused ? why : new SqlServerException("the statement may or may not have been saved, as the table's history will show: " + why.getMessage(), e, true);
         }
         ByteBuffer reply = ByteBuffer.wrap(results.get(0).getBody());
         return new Executed(reply.getLong(), reply.getLong());
