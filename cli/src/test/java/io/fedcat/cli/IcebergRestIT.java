@@ -1,7 +1,5 @@
 package io.fedcat.cli;
 
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.TableUtil;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,11 +54,13 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
+import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -202,8 +202,10 @@ class IcebergRestIT {
 
         assertThat(deletesOf(Map.of())).isEqualTo("3 [PUFFIN]");
         assertThat(deletesOf(Map.of("header.fedcat-format-version", "2"))).isEqualTo("2 [PARQUET]");
-        assertThat(deletesOf(Map.of("header.X-Client-Version", "Apache Iceberg 1.6.1"))).isEqualTo("2 [PARQUET]");
-        assertThatThrownBy(() -> deletesOf(Map.of("header.fedcat-format-version", "1"))).hasMessageContaining("2 or 3");
+        assertThat(deletesOf(Map.of("header.X-Client-Version", "Apache Iceberg 1.6.1")))
+                .isEqualTo("2 [PARQUET]");
+        assertThatThrownBy(() -> deletesOf(Map.of("header.fedcat-format-version", "1")))
+                .hasMessageContaining("2 or 3");
     }
 
     private static String deletesOf(Map<String, String> settings) throws IOException {

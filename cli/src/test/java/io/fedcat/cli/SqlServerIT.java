@@ -1,6 +1,5 @@
 package io.fedcat.cli;
 
-import io.fedcat.local.net.Port;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.net.Port;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -296,12 +296,18 @@ class SqlServerIT {
     void theCommandHasTheServerRunItsStatements() throws IOException {
         createWithFiles("pier.crates", "pier");
 
-        assertThat(remote("--csv", "INSERT INTO pier.crates VALUES (1, 'é'), (2, 'b'); DELETE FROM pier.crates WHERE id = 2; FROM pier.crates").text())
+        assertThat(remote(
+                                "--csv",
+                                "INSERT INTO pier.crates VALUES (1, 'é'), (2, 'b'); DELETE FROM pier.crates WHERE id = 2; FROM pier.crates")
+                        .text())
                 .containsSubsequence("inserted\n2", "deleted\n1", "1,é");
-        remote("", "UPDATE pier.crates SET note = 'c'; INSERT INTO pier.crates VALUES (NULL, 'x')").assertFailed(ExitCode.PARTLY_DONE, "'id'");
-        remote("", "INSERT INTO pier.crates SELECT 9, content FROM read_text('%s')".formatted(dir.resolve("pay.jsonl"))).assertFailed(ExitCode.FAILED, "not allowed");
+        remote("", "UPDATE pier.crates SET note = 'c'; INSERT INTO pier.crates VALUES (NULL, 'x')")
+                .assertFailed(ExitCode.PARTLY_DONE, "'id'");
+        remote("", "INSERT INTO pier.crates SELECT 9, content FROM read_text('%s')".formatted(dir.resolve("pay.jsonl")))
+                .assertFailed(ExitCode.FAILED, "not allowed");
         try (Port closed = Port.reserveAny()) {
-            run("sql --server grpc://%s:%s".formatted(Port.HOST, closed.number()), "DELETE FROM pier.crates").assertFailed(ExitCode.FAILED, "could not reach");
+            run("sql --server grpc://%s:%s".formatted(Port.HOST, closed.number()), "DELETE FROM pier.crates")
+                    .assertFailed(ExitCode.FAILED, "could not reach");
         }
     }
 

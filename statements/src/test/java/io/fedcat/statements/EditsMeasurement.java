@@ -1,10 +1,8 @@
 package io.fedcat.statements;
 
-import java.util.StringJoiner;
 import com.sun.management.OperatingSystemMXBean;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.duckdb.SqlEngine;
-import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.ColumnSpec;
@@ -34,6 +32,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,7 +51,7 @@ public final class EditsMeasurement {
     private static final List<String> QUERIES = List.of(
             "SELECT port, count(*), sum(kg) FROM %s GROUP BY 1 ORDER BY 1",
             "SELECT port, approx_count_distinct(id), avg(kg), max(seen) FROM %s GROUP BY 1 ORDER BY 1",
-"SELECT count(*), max(seen) FROM %s WHERE kg < 100");
+            "SELECT count(*), max(seen) FROM %s WHERE kg < 100");
 
     private EditsMeasurement() {}
 
@@ -79,11 +78,20 @@ public final class EditsMeasurement {
             }
             String live = "true";
             for (String condition : List.of(arguments).subList(2, arguments.length)) {
-                time("delete " + condition, () -> statements.execute("DELETE FROM port.events WHERE " + condition).rows());
+                time(
+                        "delete " + condition,
+                        () -> statements
+                                .execute("DELETE FROM port.events WHERE " + condition)
+                                .rows());
                 live += " AND NOT (" + condition + ")";
                 for (String query : QUERIES) {
                     String unedited = "(FROM %s WHERE id NOT IN (%s) AND %s)".formatted(TABLE, keys, live);
-                    compare(engine, query.formatted(TABLE), plain, CutSource.newest(client), engine.query(query.formatted(unedited), plain).toList());
+                    compare(
+                            engine,
+                            query.formatted(TABLE),
+                            plain,
+                            CutSource.newest(client),
+                            engine.query(query.formatted(unedited), plain).toList());
                 }
             }
         }
@@ -91,7 +99,9 @@ public final class EditsMeasurement {
 
     private static void compare(SqlEngine engine, String query, CutSource plain, CutSource edited, List<?> expected) {
         for (int run = 0; run < RUNS; run++) {
-            time("none dead: " + query, () -> engine.query(query, plain).toList().size());
+            time(
+                    "none dead: " + query,
+                    () -> engine.query(query, plain).toList().size());
             time("some dead: " + query, () -> {
                 if (!engine.query(query, edited).toList().equals(expected)) {
                     throw new AssertionError("a wrong answer to " + query);

@@ -337,15 +337,22 @@ class KeyedTableIT {
     void aSalvageThatCannotResolveItsRecordsSaysHowToGoOn() throws IOException {
         create(ORDERED);
         send(put(1, 1, "old"), put(1, 2, "new"));
-        append(0, IntStream.range(2, 100).mapToObj(id -> put(id, 1, "x".repeat(100_000))).toList());
+        append(
+                0,
+                IntStream.range(2, 100)
+                        .mapToObj(id -> put(id, 1, "x".repeat(100_000)))
+                        .toList());
         append(0, List.of(put(100, 1, "in the second segment")));
         try (Stream<Path> segments = Files.list(dir.resolve("log/lane-0"));
                 Stream<Path> files = Files.walk(dir.resolve("files"))) {
             Files.delete(segments.sorted().findFirst().orElseThrow());
-            Files.delete(files.filter(file -> file.toString().endsWith(".dead")).findAny().orElseThrow());
+            Files.delete(files.filter(file -> file.toString().endsWith(".dead"))
+                    .findAny()
+                    .orElseThrow());
         }
 
-        assertThatThrownBy(new TableSalvager(context(), null)::salvage).hasMessageContaining("fedcat table upsert port.loads --off");
+        assertThatThrownBy(new TableSalvager(context(), null)::salvage)
+                .hasMessageContaining("fedcat table upsert port.loads --off");
         save(new SetUpsert(TABLE, table().schema().id(), null, LaneVector.EMPTY));
         new TableSalvager(context(), null).salvage();
         assertThat(table().source("log").lanes().end().get(0)).isEqualTo(101);

@@ -161,7 +161,8 @@ class StatementsIT {
 
         for (int digit : List.of(0, 1, 4, 2, 3, 0, 4)) {
             assertThat(engine.query(sums.formatted(TABLE), cuts.get(digit)).toList())
-                    .isEqualTo(engine.query(sums.formatted("(FROM port.loads WHERE id % 10 > " + digit + ")"), whole).toList());
+                    .isEqualTo(engine.query(sums.formatted("(FROM port.loads WHERE id % 10 > " + digit + ")"), whole)
+                            .toList());
         }
     }
 

@@ -1,10 +1,5 @@
 package io.fedcat.workers;
 
-import io.fedcat.stores.Stores;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.bad.RawRecord;
@@ -27,11 +23,15 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.purge.Purge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,8 +100,10 @@ class BadRecordsIT extends OnOneTable {
         Sweep.run(shipments.context("operator"));
         append(BAD);
         shipments.ingest(LOG, 20);
-        try (Stream<Path> files = Files.walk(Path.of(shipments.table().source(FILES).location()))) {
-            assertThat(files.filter(file -> file.toString().endsWith(".dead")).map(file -> file.toFile().delete()))
+        try (Stream<Path> files =
+                Files.walk(Path.of(shipments.table().source(FILES).location()))) {
+            assertThat(files.filter(file -> file.toString().endsWith(".dead"))
+                            .map(file -> file.toFile().delete()))
                     .containsExactly(true);
         }
 

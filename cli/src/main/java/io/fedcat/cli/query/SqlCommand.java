@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TimeZone;
 import java.util.concurrent.Callable;
@@ -77,7 +76,10 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
         if (server == null || server.isBlank() || local || threads != null || memoryMib != null) {
             try (Stores stores = new Stores(personalStoreSettings())) {
                 SqlEngine engine = new SqlEngine(stores, options());
-                runOn(new WithStatements(new LocalBackend(engine, this::catalog), (statement, onWork) -> statements(stores, engine).execute(statement, query -> onWork.accept(query::cancel))));
+                runOn(new WithStatements(
+                        new LocalBackend(engine, this::catalog),
+                        (statement, onWork) ->
+                                statements(stores, engine).execute(statement, query -> onWork.accept(query::cancel))));
             }
         } else {
             try (SqlServerClient client = connect(server)) {

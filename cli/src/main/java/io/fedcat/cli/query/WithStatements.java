@@ -1,6 +1,5 @@
 package io.fedcat.cli.query;
 
-import java.util.function.Consumer;
 import io.fedcat.cli.query.Backend.Rows;
 import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.QueryResult;
@@ -8,7 +7,7 @@ import io.fedcat.statements.Statements;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the outcome of an UPDATE, a DELETE or an INSERT as a row, and passes queries on. */

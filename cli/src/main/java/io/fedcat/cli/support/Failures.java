@@ -70,7 +70,8 @@ public final class Failures {
         if (thrown instanceof CatalogException refusal) {
             return Optional.of(CommandFailure.of(refusal.problem()));
         }
-        if (thrown instanceof UnknownOutcomeException || (thrown instanceof SqlServerException remote && remote.mayBeSaved())) {
+        if (thrown instanceof UnknownOutcomeException
+                || (thrown instanceof SqlServerException remote && remote.mayBeSaved())) {
             return Optional.of(ExitCode.UNKNOWN.failure(String.valueOf(thrown.getMessage())));
         }
         if (thrown instanceof NoSuchFileException missing) {

@@ -95,7 +95,9 @@ public final class BadRecordsCommand extends StoreCommand {
     }
 
     private long list(KeptBadRecords kept, Writer out, List<String> unread) throws IOException {
-        kept.doubt().ifPresent(why -> err().println("The list may include records that a later publisher took for rows: " + why));
+        kept.doubt()
+                .ifPresent(why ->
+                        err().println("The list may include records that a later publisher took for rows: " + why));
         long count = kept.forEach(
                 record -> {
                     try {

@@ -1,25 +1,25 @@
 package io.fedcat.workers.bad;
 
-import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.Stores;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.Optional;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The bad records that a table had set aside at one moment. */
 public final class KeptBadRecords {

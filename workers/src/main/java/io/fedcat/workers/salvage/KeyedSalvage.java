@@ -1,6 +1,5 @@
 package io.fedcat.workers.salvage;
 
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
@@ -15,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.bad.SettingAside;
@@ -35,7 +35,9 @@ final class KeyedSalvage {
                     ("expected to resolve the keys of the records that the salvage publishes; found that the dead file %1$s is lost. Put it"
                                     + " back from a copy. If there is none, run 'fedcat table upsert %2$s --off', then this salvage again,"
                                     + " and then 'fedcat backup export %2$s DIR'")
-                            .formatted(losses.deadFiles().get(0).path(), losses.table().name()));
+                            .formatted(
+                                    losses.deadFiles().get(0).path(),
+                                    losses.table().name()));
         }
     }
 

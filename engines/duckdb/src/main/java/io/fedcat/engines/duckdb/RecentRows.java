@@ -9,7 +9,6 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
@@ -111,7 +110,9 @@ final class RecentRows {
                 List<Integer> places = scan.columns().stream()
                         .map(kept.get().columns()::indexOf)
                         .toList();
-                return stores.deadRows().of(scan.table()).dropFrom(readerOf(kept.get().batches()))
+                return stores.deadRows()
+                        .of(scan.table())
+                        .dropFrom(readerOf(kept.get().batches()))
                         .map(batch -> batch.withColumns(
                                 places.stream().map(batch::column).toList()));
             }

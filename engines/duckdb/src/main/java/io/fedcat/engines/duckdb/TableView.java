@@ -78,7 +78,8 @@ record TableView(
                 + listed.stream()
                         .filter(this::hasExactRows)
                         .flatMap(some -> some.files().stream())
-                        .mapToLong(file -> file.split().file().rows() - file.dead().getLongCardinality())
+                        .mapToLong(
+                                file -> file.split().file().rows() - file.dead().getLongCardinality())
                         .sum();
     }
 

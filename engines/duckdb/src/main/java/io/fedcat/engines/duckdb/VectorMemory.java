@@ -28,7 +28,8 @@ final class VectorMemory {
 
     private static VarHandle bufferOf(Class<?> vector, String field) {
         try {
-            return MethodHandles.privateLookupIn(vector, MethodHandles.lookup()).findVarHandle(vector, field, ByteBuffer.class);
+            return MethodHandles.privateLookupIn(vector, MethodHandles.lookup())
+                    .findVarHandle(vector, field, ByteBuffer.class);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of DuckDB's driver has other vectors", e);
         }

@@ -142,7 +142,8 @@ final class Routes implements Handler<HttpServerRequest> {
                 || RECENT_PYICEBERG.matcher(agent).lookingAt();
         String format = request.getHeader(FORMAT_HEADER);
         if (format != null && !format.matches("[23]")) {
-            throw ErrorCode.MALFORMED.exception("expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
         }
         return new Dialect(agent.contains("PyIceberg"), isOldJava, format == null ? isRecent : format.equals("3"));
     }

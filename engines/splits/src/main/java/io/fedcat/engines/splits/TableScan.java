@@ -1,6 +1,5 @@
 package io.fedcat.engines.splits;
 
-import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -20,6 +19,7 @@ import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.OriginColumns;
@@ -165,7 +165,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     /** How many rows {@link #batches} would give, if that is known exactly without reading any column. */
     public OptionalLong exactRows(Stores stores, Split split) {
         return split instanceof Split.OfCache cached && cached.whole()
-                ? maskIfKnown(stores, split).stream().mapToLong(dead -> cached.file().rows() - dead.getLongCardinality()).findAny()
+                ? maskIfKnown(stores, split).stream()
+                        .mapToLong(dead -> cached.file().rows() - dead.getLongCardinality())
+                        .findAny()
                 : OptionalLong.empty();
     }
 
@@ -204,7 +206,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public RoaringBitmap mask(Stores stores, Split split) {
         Source source = table.source(split.source());
         return split instanceof Split.OfCache cached
-                ? stores.deadRows().maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached))
+                ? stores.deadRows()
+                        .maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached))
                 : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
     }
 

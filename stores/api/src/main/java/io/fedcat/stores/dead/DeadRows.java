@@ -1,15 +1,9 @@
 package io.fedcat.stores.dead;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.time.Duration;
-import com.github.benmanes.caffeine.cache.Expiry;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Source;
@@ -20,12 +14,17 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -69,7 +68,8 @@ public final class DeadRows {
     /** Each file's mask in the cut that was last asked about. */
     private final Cache<FileKey, Mask> masks = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
-            .<FileKey, Mask>weigher((key, mask) -> weightOf(mask.rows.getLongSizeInBytes() + (long) HEAP_PER_RANGE * mask.ranges.size()))
+            .<FileKey, Mask>weigher((key, mask) ->
+                    weightOf(mask.rows.getLongSizeInBytes() + (long) HEAP_PER_RANGE * mask.ranges.size()))
             .executor(Runnable::run)
             .build();
 
@@ -127,7 +127,13 @@ public final class DeadRows {
                             .clone()
                     : new RoaringBitmap();
         }
-        return mask(table, source, file, List.of(), dead -> dead.mostIn(file) > 0, () -> stores.files(table, source).originsOf(file));
+        return mask(
+                table,
+                source,
+                file,
+                List.of(),
+                dead -> dead.mostIn(file) > 0,
+                () -> stores.files(table, source).originsOf(file));
     }
 
     /**
@@ -135,27 +141,37 @@ public final class DeadRows {
      *
      * @param origins reads the file's, if they are needed and not known
      */
-    public RoaringBitmap maskOfCached(Table table, Source lanes, List<LaneRange> ranges, DataFile file, Supplier<OriginRuns> origins) {
+    public RoaringBitmap maskOfCached(
+            Table table, Source lanes, List<LaneRange> ranges, DataFile file, Supplier<OriginRuns> origins) {
         if (table.edits().dead().isEmpty()) {
             return new RoaringBitmap();
         }
         List<LaneRange> positions = lanes.kind() == SourceKind.LOG ? ranges : List.of();
-        Predicate<DeadSet> mayHave = dead -> positions.isEmpty() || positions.stream().anyMatch(range -> dead.countIn(lanes.name(), range) > 0);
+        Predicate<DeadSet> mayHave = dead ->
+                positions.isEmpty() || positions.stream().anyMatch(range -> dead.countIn(lanes.name(), range) > 0);
         return mask(table, table.editStore().orElseThrow(), file, positions, mayHave, origins);
     }
 
-    private RoaringBitmap mask(Table table, Source source, DataFile file, List<LaneRange> ranges, Predicate<DeadSet> mayHave, Supplier<OriginRuns> origins) {
+    private RoaringBitmap mask(
+            Table table,
+            Source source,
+            DataFile file,
+            List<LaneRange> ranges,
+            Predicate<DeadSet> mayHave,
+            Supplier<OriginRuns> origins) {
         List<DeadFile> dead = table.edits().dead();
         if (dead.isEmpty()) {
             return new RoaringBitmap();
         }
         FileKey key = new FileKey(Tenancy.of(table, source), file.path());
-        Optional<Mask> last = Optional.ofNullable(masks.getIfPresent(key)).filter(mask -> haveSamePositions(mask.ranges, ranges));
+        Optional<Mask> last =
+                Optional.ofNullable(masks.getIfPresent(key)).filter(mask -> haveSamePositions(mask.ranges, ranges));
         if (last.isPresent() && last.get().dead.equals(dead)) {
             return last.get().rows.clone();
         }
         Function<DeadSet, RoaringBitmap> rowsOf = some -> !some.isEmpty() && mayHave.test(some)
-                ? remembered(key, OriginRuns.class, OriginRuns::heapBytes, origins).rowsOf(some)
+                ? remembered(key, OriginRuns.class, OriginRuns::heapBytes, origins)
+                        .rowsOf(some)
                 : new RoaringBitmap();
         Optional<Change> change = last.flatMap(mask -> changeSince(table, mask.dead));
         RoaringBitmap rows = rowsOf.apply(change.map(Change::died).orElseGet(() -> of(table)));
@@ -186,7 +202,9 @@ public final class DeadRows {
                 Change.class,
                 change -> change.died.heapBytes() + change.revived.heapBytes(),
                 () -> {
-                    DeadSet came = of(table, now.stream().filter(file -> !before.contains(file)).toList());
+                    DeadSet came = of(
+                            table,
+                            now.stream().filter(file -> !before.contains(file)).toList());
                     DeadSet went = replaced.stream().reduce(DeadSet.NONE, DeadSet::plus);
                     DeadSet revived = went.minus(came);
                     return new Change(came.minus(went), revived.isEmpty() ? revived : revived.minus(of(table)));
@@ -195,9 +213,10 @@ public final class DeadRows {
 
     private static boolean haveSamePositions(List<LaneRange> some, List<LaneRange> others) {
         return some.size() == others.size()
-                && IntStream.range(0, some.size()).allMatch(i -> some.get(i).lane() == others.get(i).lane()
-                        && some.get(i).from() == others.get(i).from()
-                        && some.get(i).to() == others.get(i).to());
+                && IntStream.range(0, some.size())
+                        .allMatch(i -> some.get(i).lane() == others.get(i).lane()
+                                && some.get(i).from() == others.get(i).from()
+                                && some.get(i).to() == others.get(i).to());
     }
 
     private static boolean isOfOneCut(Object key) {

@@ -75,7 +75,9 @@ public final class OriginRuns {
 
     long heapBytes() {
         return starts.getLongSizeInBytes()
-                + runs.values().stream().mapToLong(some -> HEAP_PER_BLOCK + (long) Long.BYTES * some.length).sum();
+                + runs.values().stream()
+                        .mapToLong(some -> HEAP_PER_BLOCK + (long) Long.BYTES * some.length)
+                        .sum();
     }
 
     /** It is given the origin of each of a file's rows, in order. */
@@ -101,7 +103,8 @@ public final class OriginRuns {
 
         public OriginRuns build() {
             Map<Block, long[]> sorted = new HashMap<>();
-            runs.forEach((block, some) -> sorted.put(block, some.build().sorted().toArray()));
+            runs.forEach(
+                    (block, some) -> sorted.put(block, some.build().sorted().toArray()));
             starts.add(rows);
             starts.runOptimize();
             return new OriginRuns(sorted, starts);

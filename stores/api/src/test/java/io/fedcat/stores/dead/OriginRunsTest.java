@@ -23,18 +23,26 @@ class OriginRunsTest {
             String source = i % 2 == 0 ? "log" : "rows";
             int lane = i % 3;
             long from = first + (long) (i / 6) * runLength;
-            runs.add(LongStream.range(from, from + runLength).mapToObj(position -> new Origin(source, lane, position)).toList());
+            runs.add(LongStream.range(from, from + runLength)
+                    .mapToObj(position -> new Origin(source, lane, position))
+                    .toList());
         }
         DeadSet.Builder killed = new DeadSet.Builder();
-        runs.stream().flatMap(List::stream).filter(any -> random.nextInt(oneDeadIn) == 0).forEach(killed::add);
+        runs.stream()
+                .flatMap(List::stream)
+                .filter(any -> random.nextInt(oneDeadIn) == 0)
+                .forEach(killed::add);
         DeadSet dead = killed.build();
         Collections.shuffle(runs, random);
-        List<Origin> file = runs.stream().limit(runs.size() / 2).flatMap(List::stream).toList();
+        List<Origin> file =
+                runs.stream().limit(runs.size() / 2).flatMap(List::stream).toList();
         OriginRuns.Builder origins = new OriginRuns.Builder();
         file.forEach(origin -> origins.add(origin.source(), origin.lane(), origin.position()));
 
         assertThat(origins.build().rowsOf(dead).toArray())
                 .isNotEmpty()
-                .isEqualTo(IntStream.range(0, file.size()).filter(row -> dead.contains(file.get(row))).toArray());
+                .isEqualTo(IntStream.range(0, file.size())
+                        .filter(row -> dead.contains(file.get(row)))
+                        .toArray());
     }
 }

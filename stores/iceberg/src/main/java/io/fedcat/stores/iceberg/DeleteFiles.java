@@ -1,29 +1,17 @@
 package io.fedcat.stores.iceberg;
 
-import org.apache.iceberg.io.FileIO;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.zip.CRC32;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.puffin.Blob;
-import org.apache.iceberg.puffin.BlobMetadata;
-import org.apache.iceberg.puffin.Puffin;
-import org.apache.iceberg.puffin.PuffinWriter;
-import org.apache.iceberg.puffin.StandardBlobTypes;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -66,8 +54,10 @@ final class DeleteFiles {
             changed.keySet().removeAll(written.keySet());
             Map<String, DeleteFile> files = asVectors
                     ? DeletionVectors.write(newFile.apply(".puffin"), changed)
-                    : PositionDeletes.write(io, () -> newFile.apply(".deletes.parquet").location(), changed);
-            changed.forEach((path, mask) -> written.put(path, new Written(mask, Objects.requireNonNull(files.get(path)))));
+                    : PositionDeletes.write(
+                            io, () -> newFile.apply(".deletes.parquet").location(), changed);
+            changed.forEach(
+                    (path, mask) -> written.put(path, new Written(mask, Objects.requireNonNull(files.get(path)))));
         }
         if (manifest == null) {
             manifest = writeManifest(newFile.apply(".deletes.avro"), snapshotId);

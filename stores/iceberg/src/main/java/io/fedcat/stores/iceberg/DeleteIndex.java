@@ -1,9 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.file.DataFileStream;
-import java.io.InputStream;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ManifestListPointer;
@@ -14,6 +10,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +19,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
@@ -44,7 +44,15 @@ final class DeleteIndex implements ManifestCache.Sized {
     private static final int MOST_DIGITS = 38;
 
     private static final List<String> COLUMNS = List.of(
-            "content", "file_path", "file_format", "partition", "record_count", "file_size_in_bytes", "referenced_data_file", "content_offset", "content_size_in_bytes");
+            "content",
+            "file_path",
+            "file_format",
+            "partition",
+            "record_count",
+            "file_size_in_bytes",
+            "referenced_data_file",
+            "content_offset",
+            "content_size_in_bytes");
 
     /**
      * @param partition its spec's id and its values, or nothing if the spec has no fields
@@ -104,8 +112,9 @@ final class DeleteIndex implements ManifestCache.Sized {
 
     private void add(ManifestFile manifest) {
         PartitionSpec spec = specOf(manifest);
-        try (ManifestReader<DeleteFile> files =
-                ManifestFiles.readDeleteManifest(manifest, BoundedAvroIO.forKeeping(io), Map.of(spec.specId(), spec)).select(COLUMNS)) {
+        try (ManifestReader<DeleteFile> files = ManifestFiles.readDeleteManifest(
+                        manifest, BoundedAvroIO.forKeeping(io), Map.of(spec.specId(), spec))
+                .select(COLUMNS)) {
             Map<String, List<Integer>> keys = equalityIdsIn(manifest);
             files.forEach(file -> add(file.copyWithoutStats(), spec, keys.getOrDefault(file.location(), List.of())));
         } catch (StoreException e) {
@@ -121,7 +130,8 @@ final class DeleteIndex implements ManifestCache.Sized {
         }
         boolean byEquality = file.content() == FileContent.EQUALITY_DELETES;
         if (byEquality && keys.isEmpty()) {
-            throw new StoreException("expected an equality delete file to name its fields; found none for " + file.location());
+            throw new StoreException(
+                    "expected an equality delete file to name its fields; found none for " + file.location());
         }
         equalityRows += byEquality ? file.recordCount() : 0;
         if (equalityRows > MAX_EQUALITY_ROWS) {
@@ -152,14 +162,17 @@ final class DeleteIndex implements ManifestCache.Sized {
     /** By the delete files' paths. PyIceberg 0.11's manifests have them as longs, on which Iceberg's own reader fails. */
     private Map<String, List<Integer>> equalityIdsIn(ManifestFile manifest) throws IOException {
         Map<String, List<Integer>> found = new HashMap<>();
-        try (InputStream in = BoundedAvroIO.forKeeping(io).newInputFile(manifest).newStream();
+        try (InputStream in =
+                        BoundedAvroIO.forKeeping(io).newInputFile(manifest).newStream();
                 DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
             for (GenericRecord entry : entries) {
                 GenericRecord file = (GenericRecord) entry.get("data_file");
                 if (file.hasField("equality_ids") && file.get("equality_ids") instanceof List<?> ids) {
                     found.put(
                             file.get("file_path").toString(),
-                            ids.stream().map(id -> Math.toIntExact(((Number) id).longValue())).toList());
+                            ids.stream()
+                                    .map(id -> Math.toIntExact(((Number) id).longValue()))
+                                    .toList());
                 }
             }
         }

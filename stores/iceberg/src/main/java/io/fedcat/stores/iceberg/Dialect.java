@@ -21,6 +21,7 @@ public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors, boolea
                 mayBePolars
                         && table.schema().columns().stream()
                                 .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME),
-                readsOnlyPlainVectors, readsDeletionVectors);
+                readsOnlyPlainVectors,
+                readsDeletionVectors);
     }
 }

@@ -1,7 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.parquet.OriginReader;
-import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
@@ -23,6 +21,7 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
@@ -33,6 +32,7 @@ import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
+import io.fedcat.stores.iceberg.parquet.OriginReader;
 import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;

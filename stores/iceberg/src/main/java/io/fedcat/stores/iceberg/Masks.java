@@ -65,7 +65,13 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
                         piece.file().path(),
                         stores.deadRows()
                                 .maskOfCached(
-                                        table, table.source(piece.source()), piece.ranges(), unranged(piece.file()), () -> stores.files(table, table.editStore().orElseThrow()).originsOf(unranged(piece.file())))));
+                                        table,
+                                        table.source(piece.source()),
+                                        piece.ranges(),
+                                        unranged(piece.file()),
+                                        () -> stores.files(
+                                                        table, table.editStore().orElseThrow())
+                                                .originsOf(unranged(piece.file())))));
         return new Masks(stored, masks);
     }
 

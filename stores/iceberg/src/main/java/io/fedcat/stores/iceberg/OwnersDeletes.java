@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.attach.ManifestListPointer;
@@ -24,7 +23,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SeekableInputStream;

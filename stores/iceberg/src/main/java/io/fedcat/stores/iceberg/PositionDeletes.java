@@ -36,7 +36,8 @@ final class PositionDeletes {
 
     static Map<String, DeleteFile> write(FileIO io, Supplier<String> newPath, Map<String, RoaringBitmap> masks) {
         return masks.entrySet().parallelStream()
-                .collect(Collectors.toMap(Map.Entry::getKey, mask -> write(io, newPath.get(), mask.getKey(), mask.getValue())));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, mask -> write(io, newPath.get(), mask.getKey(), mask.getValue())));
     }
 
     private static DeleteFile write(FileIO io, String path, String dataFile, RoaringBitmap mask) {
@@ -55,7 +56,8 @@ final class PositionDeletes {
                 .withPath(saved.location())
                 .withFileSizeInBytes(saved.fileSizeInBytes())
                 .withReferencedDataFile(dataFile)
-                .withMetrics(new Metrics(saved.recordCount(), null, saved.valueCounts(), saved.nullValueCounts(), null, bounds, bounds))
+                .withMetrics(new Metrics(
+                        saved.recordCount(), null, saved.valueCounts(), saved.nullValueCounts(), null, bounds, bounds))
                 .build();
     }
 

@@ -1,10 +1,10 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.StoreException;
-import org.apache.iceberg.exceptions.ValidationException;
-import java.util.function.Supplier;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;

@@ -561,17 +561,33 @@ class AttachedTableTest {
     void bytesOfAFixedLengthAreBinary() throws Exception {
         PlainIceberg theirs = partitionedTable(2);
         append(theirs, "a.parquet", 700);
-        theirs.table().updateSchema().addColumn("seal", Types.FixedType.ofLength(4)).commit();
+        theirs.table()
+                .updateSchema()
+                .addColumn("seal", Types.FixedType.ofLength(4))
+                .commit();
 
-        assertThat(match(events().change("note", "seal", "binary"), Map.of(), List.of()).mapping()).containsEntry("seal", "3");
+        assertThat(match(events().change("note", "seal", "binary"), Map.of(), List.of())
+                        .mapping())
+                .containsEntry("seal", "3");
     }
 
     @Test
     void aManifestMayHaveItsEqualityIdsAsLongs() throws Exception {
         PlainIceberg theirs = partitionedTable(2);
-        theirs.table().newAppend().appendFile(fourRows(theirs, "eu.parquet", "eu")).commit();
-        theirs.table().newRowDelta().addDeletes(deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2).build()).commit();
-        Path manifest = Path.of(theirs.table().currentSnapshot().deleteManifests(theirs.io()).get(0).path());
+        theirs.table()
+                .newAppend()
+                .appendFile(fourRows(theirs, "eu.parquet", "eu"))
+                .commit();
+        theirs.table()
+                .newRowDelta()
+                .addDeletes(
+                        deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2).build())
+                .commit();
+        Path manifest = Path.of(theirs.table()
+                .currentSnapshot()
+                .deleteManifests(theirs.io())
+                .get(0)
+                .path());
         String asInts = Files.readString(manifest, StandardCharsets.ISO_8859_1);
         // Avro encodes both alike. The shorter description keeps the header's length.
         String asLongs = asInts.replace("\"int\",\"element-id\":136", "\"long\",\"element-id\":136")

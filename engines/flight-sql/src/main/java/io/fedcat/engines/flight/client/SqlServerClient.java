@@ -1,34 +1,34 @@
 package io.fedcat.engines.flight.client;
 
-import io.fedcat.model.error.CatalogException;
-import org.apache.arrow.flight.FlightStatusCode;
-import java.net.ConnectException;
-import java.util.function.Consumer;
-import io.grpc.Context;
-import io.fedcat.engines.flight.link.Request;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import org.apache.arrow.flight.FlightRuntimeException;
-import org.apache.arrow.flight.Result;
-import org.apache.arrow.flight.Action;
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.fedcat.engines.flight.link.Request;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.CatalogTag;
+import io.grpc.Context;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The client that {@code fedcat sql} uses. It makes its own tickets, so a query takes one round trip and is planned once. */
@@ -75,7 +75,8 @@ public final class SqlServerClient implements AutoCloseable {
         if (version != null) {
             headers.insert(Statement.VERSION, version.toString());
         }
-        return new RemoteResult(url, flight.getStream(Statement.plain(sql).ticket(null, false), new HeaderCallOption(headers)));
+        return new RemoteResult(
+                url, flight.getStream(Statement.plain(sql).ticket(null, false), new HeaderCallOption(headers)));
     }
 
     /** @param version the first that shows the changes, or the one that was read if no row matched */
@@ -94,13 +95,20 @@ public final class SqlServerClient implements AutoCloseable {
         List<Result> results = new ArrayList<>();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             onStart.accept(() -> call.cancel(null));
-            call.run(() -> flight.doAction(action, new HeaderCallOption(headers)).forEachRemaining(results::add));
+            call.run(
+                    () -> flight.doAction(action, new HeaderCallOption(headers)).forEachRemaining(results::add));
         } catch (FlightRuntimeException e) {
             RuntimeException why = RemoteResult.explain(url, e);
             boolean wasRefused = why instanceof CatalogException
                     || e.status().code() == FlightStatusCode.INVALID_ARGUMENT
                     || e.status().cause() instanceof ConnectException;
-            throw wasRefused ? why : new SqlServerException("the statement may or may not have been saved, as the table's history will show: " + why.getMessage(), e, true);
+            throw wasRefused
+                    ? why
+                    : new SqlServerException(
+                            "the statement may or may not have been saved, as the table's history will show: "
+                                    + why.getMessage(),
+                            e,
+                            true);
         }
         ByteBuffer reply = ByteBuffer.wrap(results.get(0).getBody());
         return new Executed(reply.getLong(), reply.getLong());

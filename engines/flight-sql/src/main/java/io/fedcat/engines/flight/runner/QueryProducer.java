@@ -1,8 +1,5 @@
 package io.fedcat.engines.flight.runner;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import org.apache.arrow.flight.Action;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -12,10 +9,13 @@ import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.statements.Statements;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
@@ -145,8 +145,12 @@ final class QueryProducer extends MetadataProducer {
             return;
         }
         String sql = new String(action.getBody(), StandardCharsets.UTF_8);
-        Statements.Result result = translating(() -> queries.statementsOf(Caller.of(call), sql).execute(sql));
-        client.onNext(new Result(ByteBuffer.allocate(2 * Long.BYTES).putLong(result.rows()).putLong(result.version()).array()));
+        Statements.Result result =
+                translating(() -> queries.statementsOf(Caller.of(call), sql).execute(sql));
+        client.onNext(new Result(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(result.rows())
+                .putLong(result.version())
+                .array()));
         client.onCompleted();
     }
 

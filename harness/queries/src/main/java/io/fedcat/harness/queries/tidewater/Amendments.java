@@ -21,7 +21,8 @@ record Amendments(List<Amendment> sent, long version) {
     record Amendment(Event event, boolean deletes, CompletableFuture<Long> version) {
         /** It has {@code %s} in place of the table. */
         String sql() {
-            return (deletes ? "DELETE FROM %s" : "UPDATE %s SET amount = amount + 1") + " WHERE event_id = " + event.id();
+            return (deletes ? "DELETE FROM %s" : "UPDATE %s SET amount = amount + 1") + " WHERE event_id = "
+                    + event.id();
         }
 
         Tally effect() {
@@ -31,7 +32,8 @@ record Amendments(List<Amendment> sent, long version) {
     }
 
     Amendments of(Predicate<Event> events) {
-        return new Amendments(sent.stream().filter(each -> events.test(each.event())).toList(), version);
+        return new Amendments(
+                sent.stream().filter(each -> events.test(each.event())).toList(), version);
     }
 
     /** What they add to a tally. It waits for the statements that have no answer yet. */

@@ -30,7 +30,8 @@ final class Analysts implements AutoCloseable {
     private final RowStoreLoad rowStore;
     private final StatementLoad statements;
 
-    Analysts(URI url, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements) throws IOException {
+    Analysts(URI url, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements)
+            throws IOException {
         this.server = new SqlServerClient(url, Credentials.NONE);
         this.ledger = ledger;
         this.logbook = logbook;
@@ -116,7 +117,11 @@ final class Analysts implements AutoCloseable {
                 "%s, at version %s".formatted(sql, version),
                 version < earlier.changedAt()
                         ? Optional.of("it is older than a cut that came before it, of version " + earlier.changedAt())
-                        : question.judge().apply(rows, new Question.Shown(ends.join(), leastCorrected, mostCorrected, statements.upTo(version))));
+                        : question.judge()
+                                .apply(
+                                        rows,
+                                        new Question.Shown(
+                                                ends.join(), leastCorrected, mostCorrected, statements.upTo(version))));
         return answer;
     }
 }

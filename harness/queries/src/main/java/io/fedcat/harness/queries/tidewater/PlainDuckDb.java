@@ -1,7 +1,6 @@
 package io.fedcat.harness.queries.tidewater;
 
 import java.nio.file.Files;
-import io.fedcat.model.table.LaneVector;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

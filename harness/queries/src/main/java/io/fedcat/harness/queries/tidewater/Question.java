@@ -26,7 +26,10 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
     record Shown(LaneVector ends, long leastCorrected, long mostCorrected, Amendments amendments) {
         /** Only the events that are due before a time. */
         Shown before(Timetable timetable, long ms) {
-            return new Shown(ends.lowest(timetable.countsBefore(ms)), 0, mostCorrected,
+            return new Shown(
+                    ends.lowest(timetable.countsBefore(ms)),
+                    0,
+                    mostCorrected,
                     amendments.of(event -> event.time().isBefore(timetable.instantAt(ms))));
         }
     }
@@ -97,8 +100,10 @@ record Question(String sql, BiFunction<List<List<@Nullable Object>>, Shown, Opti
                 "SELECT shipment_id, amount, container FROM %s WHERE event_id = " + event.id() + further,
                 (rows, shown) -> {
                     Tally change = shown.amendments().of(event::equals).effect();
-                    List<Object> row = List.of(event.shipment(), Event.amountOf(event.id()) + change.amount(), event.container());
-                    return difference(position < shown.ends().get(lane) && change.rows() == 0 ? List.of(row) : List.of(), rows);
+                    List<Object> row =
+                            List.of(event.shipment(), Event.amountOf(event.id()) + change.amount(), event.container());
+                    return difference(
+                            position < shown.ends().get(lane) && change.rows() == 0 ? List.of(row) : List.of(), rows);
                 });
     }
 

@@ -51,7 +51,8 @@ final class StatementLoad implements AutoCloseable {
             SqlServerClient.Executed done = server.execute(sql);
             amendment.version().complete(done.version());
             logbook.note(amendment.deletes() ? DELETE : UPDATE, atMs, Crew.since(dueNanos));
-            logbook.checked(sql, Optional.of("expected 1 row; found " + done.rows()).filter(any -> done.rows() != 1));
+            logbook.checked(
+                    sql, Optional.of("expected 1 row; found " + done.rows()).filter(any -> done.rows() != 1));
         } finally {
             // One that has failed counts as not saved. If it was, later answers are called wrong.
             amendment.version().complete(Long.MAX_VALUE);

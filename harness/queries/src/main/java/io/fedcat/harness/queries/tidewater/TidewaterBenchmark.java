@@ -56,7 +56,10 @@ public final class TidewaterBenchmark extends Benchmark {
             description = "New events a second that SQL is asked for until it has them.")
     double probes = 2;
 
-    @Option(names = "--statements", paramLabel = "N", description = "Statements a second, which in turn delete and update one event by its key.")
+    @Option(
+            names = "--statements",
+            paramLabel = "N",
+            description = "Statements a second, which in turn delete and update one event by its key.")
     double statements;
 
     @Option(
@@ -102,7 +105,8 @@ public final class TidewaterBenchmark extends Benchmark {
                         traffic.route,
                         traffic.hotPartitions,
                         traffic.inserts(),
-                        traffic.corrections, statements,
+                        traffic.corrections,
+                        statements,
                         deployment.pools,
                         s3,
                         deployment.s3Delays ? ", with delays" : "",

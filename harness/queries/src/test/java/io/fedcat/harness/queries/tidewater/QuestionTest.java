@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries.tidewater;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.table.LaneVector;
@@ -14,6 +13,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,12 +68,14 @@ class QuestionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStatementMustShowFromItsVersionOnAndNoSooner(boolean deletes) throws SQLException {
-        Amendments.Amendment amendment = new Amendments.Amendment(ledger().event(3, 0), deletes, CompletableFuture.completedFuture(5L));
+        Amendments.Amendment amendment =
+                new Amendments.Amendment(ledger().event(3, 0), deletes, CompletableFuture.completedFuture(5L));
         String sql = amendment.sql().formatted("t");
 
         assertThat(faultsAfter(sql, new Amendments(List.of(amendment), 5))).isEmpty();
         assertThat(faultsAfter(sql, new Amendments(List.of(amendment), 4))).contains("GROUPS");
-        assertThat(faultsAfter("SELECT 1", new Amendments(List.of(amendment), 5))).contains("GROUPS");
+        assertThat(faultsAfter("SELECT 1", new Amendments(List.of(amendment), 5)))
+                .contains("GROUPS");
     }
 
     private Ledger ledger() {

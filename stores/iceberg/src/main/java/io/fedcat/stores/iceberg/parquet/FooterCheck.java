@@ -53,7 +53,9 @@ public final class FooterCheck {
                                     .mapToLong(ColumnMetaData::getNum_values)
                                     .sum()
                             != rows);
-            if (lacksValues && input instanceof AttachedFile attached && attached.footer().ownIds().isEmpty()) {
+            if (lacksValues
+                    && input instanceof AttachedFile attached
+                    && attached.footer().ownIds().isEmpty()) {
                 throw new MisfitFileException(
                         ("expected %s, which has no field ids, to have each column that its manifest counts values of; found that the table's"
                                         + " name mapping now gives such a field to another column, as when a new column takes a renamed one's name."

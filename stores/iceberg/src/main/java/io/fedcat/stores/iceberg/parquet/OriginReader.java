@@ -31,7 +31,9 @@ public final class OriginReader {
             LocalCopies.copy(io.newInputFile(file.path(), file.bytes()), FIELDS, copy);
             return decode(disk, new DataFile(copy.toString(), file.rows(), file.bytes(), Map.of()));
         } catch (IOException | RuntimeException e) {
-            throw e instanceof StoreException known ? known : new MissingDataException("could not read the origins of " + file.path(), e);
+            throw e instanceof StoreException known
+                    ? known
+                    : new MissingDataException("could not read the origins of " + file.path(), e);
         }
     }
 
@@ -44,13 +46,17 @@ public final class OriginReader {
             OriginRuns.Builder runs = new OriginRuns.Builder();
             for (RowGroup group : own.groups()) {
                 HeapBudget budget = new HeapBudget(file.path());
-                addGroup(runs, group.getNum_rows(), leaf -> new ChunkDecoder(LEAVES.get(leaf), own.chunkOf(group, leaf), budget));
+                addGroup(
+                        runs,
+                        group.getNum_rows(),
+                        leaf -> new ChunkDecoder(LEAVES.get(leaf), own.chunkOf(group, leaf), budget));
             }
             return runs.build();
         }
     }
 
-    private static void addGroup(OriginRuns.Builder runs, long rows, IntFunction<ChunkDecoder> decoderOf) throws IOException {
+    private static void addGroup(OriginRuns.Builder runs, long rows, IntFunction<ChunkDecoder> decoderOf)
+            throws IOException {
         ChunkDecoder sources = decoderOf.apply(0);
         ChunkDecoder lanes = decoderOf.apply(1);
         ChunkDecoder positions = decoderOf.apply(2);

@@ -31,7 +31,8 @@ class FooterCheckTest {
                 .withInputFile(file)
                 .withMetrics(new Metrics(1L, null, Map.of(1, 1L), Map.of(1, 0L), null))
                 .build();
-        List<FileField> fields = List.of(new FileField(1, "renamed", ColumnType.parse("int")), new FileField(2, "a", ColumnType.parse("int")));
+        List<FileField> fields = List.of(
+                new FileField(1, "renamed", ColumnType.parse("int")), new FileField(2, "a", ColumnType.parse("int")));
 
         FooterCheck.compare(new AttachedFile(file, Map.of("a", 1), fields), listed, fields);
         assertThatThrownBy(() -> FooterCheck.compare(new AttachedFile(file, Map.of("a", 2), fields), listed, fields))
