@@ -29,6 +29,10 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Ingester;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -72,6 +76,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.auth.TLSConfigurer;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -193,7 +198,7 @@ class IcebergRestIT {
     }
 
     @Test
-    void anOlderEngineGetsPositionDeletesInFormat2() throws IOException {
+    void anOlderEngineGetsPositionDeletesInFormat2() throws IOException, InterruptedException {
         create("older.calls", "");
         ingest("older.calls", 1, 2, 3);
         move("older.calls", "log", "files");
@@ -202,10 +207,25 @@ class IcebergRestIT {
 
         assertThat(deletesOf(Map.of())).isEqualTo("3 [PUFFIN]");
         assertThat(deletesOf(Map.of("header.fedcat-format-version", "2"))).isEqualTo("2 [PARQUET]");
-        assertThat(deletesOf(Map.of("header.X-Client-Version", "Apache Iceberg 1.6.1")))
-                .isEqualTo("2 [PARQUET]");
+        assertThat(formatFor("X-Client-Version", "Apache Iceberg 1.6.1 (commit 8e9d59d)"))
+                .isEqualTo(2);
+        assertThat(formatFor("User-Agent", "PyIceberg/0.9.1")).isEqualTo(2);
+        assertThat(formatFor("User-Agent", "PyIceberg/0.11.1")).isEqualTo(3);
+        assertThat(formatFor("User-Agent", "a stranger")).isEqualTo(2);
         assertThatThrownBy(() -> deletesOf(Map.of("header.fedcat-format-version", "1")))
                 .hasMessageContaining("2 or 3");
+    }
+
+    private static int formatFor(String header, String value) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(front.url() + "/v1/namespaces/older/tables/calls"))
+                .headers("Authorization", "Bearer " + operatorSecret(), header, value)
+                .build();
+        HttpClient http = HttpClient.newBuilder()
+                .sslContext(new TrustTheCluster().sslContext())
+                .build();
+        return JsonUtil.parse(
+                http.send(request, HttpResponse.BodyHandlers.ofString()).body(),
+                reply -> reply.at("/metadata/format-version").asInt());
     }
 
     private static String deletesOf(Map<String, String> settings) throws IOException {

@@ -301,8 +301,7 @@ class SqlServerIT {
                                 "INSERT INTO pier.crates VALUES (1, 'é'), (2, 'b'); DELETE FROM pier.crates WHERE id = 2; FROM pier.crates")
                         .text())
                 .containsSubsequence("inserted\n2", "deleted\n1", "1,é");
-        remote("", "UPDATE pier.crates SET note = 'c'; INSERT INTO pier.crates VALUES (NULL, 'x')")
-                .assertFailed(ExitCode.PARTLY_DONE, "'id'");
+        remote("", "INSERT INTO pier.crates VALUES (NULL, 'x')").assertFailed(ExitCode.USAGE, "'id'");
         remote("", "INSERT INTO pier.crates SELECT 9, content FROM read_text('%s')".formatted(dir.resolve("pay.jsonl")))
                 .assertFailed(ExitCode.FAILED, "not allowed");
         try (Port closed = Port.reserveAny()) {

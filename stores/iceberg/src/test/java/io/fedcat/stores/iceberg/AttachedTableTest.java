@@ -591,7 +591,7 @@ class AttachedTableTest {
         String asInts = Files.readString(manifest, StandardCharsets.ISO_8859_1);
         // Avro encodes both alike. The shorter description keeps the header's length.
         String asLongs = asInts.replace("\"int\",\"element-id\":136", "\"long\",\"element-id\":136")
-                .replace("comparison field IDs", "comparison field ID");
+                .replace("field IDs\",\"default", "field ID\",\"default");
         assertThat(asLongs).hasSameSizeAs(asInts).isNotEqualTo(asInts);
         Files.writeString(manifest, asLongs, StandardCharsets.ISO_8859_1);
 

@@ -1,6 +1,5 @@
 package io.fedcat.harness.queries.tidewater;
 
-import org.apache.iceberg.ManifestContent;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.json.JsonObject;
@@ -21,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -107,7 +107,8 @@ final class FrontLoad implements AutoCloseable {
                             .get("file_path")
                             .toString();
                     try (InputStream in = bucket.newInputFile(path).newStream()) {
-                        Files.copy(in, Files.createDirectories(into).resolve(path.substring(path.lastIndexOf('/') + 1)));
+                        Files.copy(
+                                in, Files.createDirectories(into).resolve(path.substring(path.lastIndexOf('/') + 1)));
                     }
                 }
             }
@@ -131,11 +132,13 @@ final class FrontLoad implements AutoCloseable {
         if (seen.putIfAbsent(snapshot, true) == null) {
             checking.execute(() -> {
                 try {
-                    long expected =
-                            ledger.below(cuts.endsAt(snapshot.version()).join()).plus(statements.upTo(snapshot.version()).effect()).rows();
+                    long expected = ledger.below(cuts.endsAt(snapshot.version()).join())
+                            .plus(statements.upTo(snapshot.version()).effect())
+                            .rows();
                     long found = records(snapshot.manifestList()).stream()
-                            .mapToLong(manifest -> (isOfDeletes(manifest) ? -1 : 1) * ((Long) manifest.get("added_rows_count")
-                                    + (Long) manifest.get("existing_rows_count")))
+                            .mapToLong(manifest -> (isOfDeletes(manifest) ? -1 : 1)
+                                    * ((Long) manifest.get("added_rows_count")
+                                            + (Long) manifest.get("existing_rows_count")))
                             .sum();
                     logbook.checked(
                             what,

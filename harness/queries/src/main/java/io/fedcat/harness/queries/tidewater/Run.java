@@ -81,7 +81,8 @@ final class Run {
                 deployment.bucket,
                 ledger,
                 logbook,
-                cuts, statements);
+                cuts,
+                statements);
         testbed.onClose(front::close);
         meter = new Meter(deployment::processes);
     }
@@ -98,7 +99,10 @@ final class Run {
                         .filter(any -> shown != feed.acknowledged()));
         Path files = Files.createDirectories(testbed.dir().resolve("snapshot"));
         Question.Shown all = new Question.Shown(
-                Cuts.endsOf(cuts.fresh(), plan.traffic), rowStore.correctionsSaved(), rowStore.correctionsBegun(), statements.upTo(cuts.fresh().changedAt()));
+                Cuts.endsOf(cuts.fresh(), plan.traffic),
+                rowStore.correctionsSaved(),
+                rowStore.correctionsBegun(),
+                statements.upTo(cuts.fresh().changedAt()));
         front.download(files);
         try (PlainDuckDb plain = new PlainDuckDb(testbed.dir(), ledger, logbook)) {
             plain.check(files, all);
