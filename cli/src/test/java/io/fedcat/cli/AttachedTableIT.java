@@ -88,6 +88,22 @@ class AttachedTableIT extends OnOneNode {
     }
 
     @Test
+    void aProposedDefinitionTakesTheOwnersTable() throws IOException {
+        String metadata = ((HasTableOperations) theirs).operations().current().metadataFileLocation();
+        var proposed = run("table create port.proposed --from-iceberg", metadata);
+        assertThat(proposed.err()).contains("fedcat table attach-iceberg port.proposed " + metadata);
+
+        Path definition = Files.writeString(home.resolve("proposed.yaml"), proposed.out());
+        run("table create port.other -f", definition).assertFailed(ExitCode.USAGE, "either --file");
+        run("table create -f", definition, "--store-dir", home).text();
+        run("table attach-iceberg port.proposed", metadata).text();
+
+        assertThat(run("sql --csv", "SELECT id, port FROM port.proposed ORDER BY id").text())
+                .isEqualTo(run("sql --csv", "SELECT id, port FROM port.calls ORDER BY id").text());
+        run("table drop port.proposed").text();
+    }
+
+    @Test
     void aStatementChangesOnlyTheTablesOwnRows() throws IOException {
         ingest(3);
         ingest(4);

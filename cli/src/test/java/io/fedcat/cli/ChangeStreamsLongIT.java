@@ -3,6 +3,7 @@ package io.fedcat.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.Exits;
 import io.fedcat.local.Jvm;
@@ -171,6 +172,35 @@ class ChangeStreamsLongIT extends OnOneNode {
             assertThat(rowsOf(stores, "shop.stock").values()).containsExactly("0 6", "1 7", "5 11", "6 0");
         }
         run("verify shop.stock").text();
+    }
+
+    @Test
+    void aProposedDefinitionFollowsAChangeStreamWithABadRecord() throws IOException {
+        String topic = kafka.createTopic("parcels", 2, Map.of("retention.ms", "-1"));
+        run("table create shop.parcels --from-topic", topic).assertFailed(ExitCode.FAILED, "found none");
+        String change = """
+                {"op": "%s", "before": {"id": %d}, "after": %s, "source": {"lsn": %d}}""";
+        try (Producer<String, String> producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+            List<String> values = List.of(
+                    change.formatted("u", 1, "{\"id\": 1, \"it's: #1\": \"new\"}", 20),
+                    change.formatted("c", 2, "{\"id\": 2}", 30),
+                    change.formatted("u", 1, "{\"id\": 1, \"it's: #1\": \"old\"}", 10),
+                    change.formatted("d", 2, "null", 40),
+                    "torn");
+            for (int i = 0; i < values.size(); i++) {
+                var unused = producer.send(new ProducerRecord<>("parcels", "{\"id\": " + (1 + i % 2) + "}", values.get(i)));
+            }
+        }
+
+        String definition = run("table create shop.parcels --from-topic", topic).out();
+        run("table create --store-dir", dir.resolve("stores"), "-f", Files.writeString(dir.resolve("parcels.yaml"), definition)).text();
+        run("publisher shop.parcels --once").text();
+
+        try (Stores stores = new Stores()) {
+            assertThat(rowsOf(stores, "shop.parcels").values()).containsExactly("1 new");
+        }
+        assertThat(run("bad-records shop.parcels").text()).contains("torn");
     }
 
     private static void send(Producer<String, String> producer, String key, @Nullable String value) {

@@ -56,6 +56,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,8 +71,21 @@ public final class TableCommand extends CatalogCommand {
             @Omittable List<SourceSpec> sources,
             @Omittable @Nullable UpsertSpec upsert) {}
 
-    @Command(description = "Create a table from a file such as examples/shipment_events.yaml.")
-    void create(@Mixin InputFile file, @Mixin StoreDirectory stores, @Mixin StoreProbe probe) throws IOException {
+    @Command(description = "Create a table from a file such as examples/shipment_events.yaml, or propose such a file.")
+    void create(
+            @ArgGroup(exclusive = false) @Nullable InputFile file,
+            @Mixin ProposalOptions proposal,
+            @Mixin StoreDirectory stores,
+            @Mixin StoreProbe probe)
+            throws IOException {
+        if (file == null) {
+            ProposalOptions.Proposed proposed = proposal.propose(this::note);
+            print(proposed, proposed.definition());
+            return;
+        }
+        if (proposal.areGiven()) {
+            throw ProposalOptions.misuse();
+        }
         Definition table = file.read(Definition.class);
         for (SourceSpec source : table.sources()) {
             // If the name is taken, the catalog's refusal says more.

@@ -1,5 +1,7 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.propose.LogSample;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
@@ -205,6 +207,11 @@ public interface LogStore extends LaneStore {
 
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<LogStore> {
+        /** See {@link Stores#sampleLog}. */
+        default LogSample sample(Location location, StoreSettings settings) {
+            throw new StoreException("expected a topic, as in kafka://HOST:PORT/TOPIC; found another kind of log");
+        }
+
         /** See {@link Stores#inspectLog}. */
         default Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
             return Optional.empty();

@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.propose.LogSample;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
@@ -276,6 +277,13 @@ public final class Stores implements AutoCloseable {
         Location location = new Location(address);
         return provider(LogStore.Provider.class, SourceKind.LOG, location)
                 .inspect(location, StoreSettings.ofThisProcess());
+    }
+
+    /** Reads some of the newest records of a log on a server, and changes nothing there. */
+    public static LogSample sampleLog(String address) {
+        Location location = new Location(address);
+        return provider(LogStore.Provider.class, SourceKind.LOG, location)
+                .sample(location, StoreSettings.ofThisProcess());
     }
 
     /** See {@link StoreProvider#probe}. */

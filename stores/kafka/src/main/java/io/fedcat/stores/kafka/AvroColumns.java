@@ -61,7 +61,7 @@ final class AvroColumns {
 
     /** Likewise, for a scalar at any depth. */
     static UnaryOperator<@Nullable Object> adapter(Schema schema, ColumnType.Kind kind, Format mapped) {
-        String name = Objects.toString(schema.getProp("connect.name"), schema.getFullName());
+        String name = nameOf(schema);
         Meaning meaning = DEBEZIUM.get(name);
 
         Format format = mapped == Format.PLAIN && meaning != null && meaning.kind() == kind ? meaning.format() : mapped;
@@ -85,6 +85,15 @@ final class AvroColumns {
                     ? value.toString()
                     : Encoded.of(AvroValues.plain(value), format);
         };
+    }
+
+    static ColumnType.@Nullable Kind kindNamedByDebezium(Schema schema) {
+        Meaning meaning = DEBEZIUM.get(nameOf(schema));
+        return meaning == null ? null : meaning.kind();
+    }
+
+    private static String nameOf(Schema schema) {
+        return Objects.toString(schema.getProp("connect.name"), schema.getFullName());
     }
 
     /** It is null where the value needs more than a copy. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.Address;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.Location;
@@ -49,6 +50,11 @@ public final class KafkaProvider implements LogStore.Provider {
                     topic.starts(description.partitions().size()),
                     policy.warnings(options.trims())));
         });
+    }
+
+    @Override
+    public LogSample sample(Location location, StoreSettings settings) {
+        return look(location, settings, (topic, options) -> new TopicSampler(new WriterSchemas(topic.clients().settings())).sample(topic));
     }
 
     @Override

@@ -69,7 +69,7 @@ final class ProtobufRecords {
     }
 
     /** A count, and then the index of a message at each depth. No index at all means the first message. */
-    private static Descriptor messageOf(FileDescriptor file, CodedInputStream in) throws IOException {
+    static Descriptor messageOf(FileDescriptor file, CodedInputStream in) throws IOException {
         int depth = in.readSInt32();
         if (depth < 0) {
             throw new IOException("found a count of " + depth);

@@ -3,6 +3,7 @@ package io.fedcat.stores.kafka;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -44,10 +45,7 @@ final class ProtobufValues {
     }
 
     static @Nullable Object of(Message message) {
-        String name = message.getDescriptorForType().getFullName();
-        // A type whose file is missing keeps the dot of the reference to it.
-        String type = name.startsWith(".") ? name.substring(1) : name;
-        return switch (type) {
+        return switch (nameOf(message.getDescriptorForType())) {
             case "google.protobuf.Timestamp" ->
                 Instant.ofEpochSecond((Long) numbered(message, 1), (Integer) numbered(message, 2));
             case "google.type.Date" -> LocalDate.of(intIn(message, 1), intIn(message, 2), intIn(message, 3));
@@ -68,10 +66,20 @@ final class ProtobufValues {
                         .map(kind -> of(message, kind))
                         .orElse(null);
             default ->
-                message.getDescriptorForType().getFile().getName().equals("google/protobuf/wrappers.proto")
+                isWrapper(message.getDescriptorForType())
                         ? numbered(message, 1)
                         : fieldsOf(message);
         };
+    }
+
+    /** A type whose file is missing keeps the dot of the reference to it. */
+    static String nameOf(Descriptor type) {
+        String name = type.getFullName();
+        return name.startsWith(".") ? name.substring(1) : name;
+    }
+
+    static boolean isWrapper(Descriptor type) {
+        return type.getFile().getName().equals("google/protobuf/wrappers.proto");
     }
 
     static String json(Object value) {

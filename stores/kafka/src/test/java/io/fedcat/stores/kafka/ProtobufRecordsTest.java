@@ -44,26 +44,16 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 class ProtobufRecordsTest {
-    private HttpServer registry;
-    private JsonNode sent;
+    private RecordedProducer producer;
 
     @BeforeEach
     void start() throws IOException {
-        sent = new JsonMapper().readTree(ProtobufRecordsTest.class.getResourceAsStream("/protobuf-orders.json"));
-        registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        for (JsonNode subject : sent.get("subjects")) {
-            List.of(
-                            "/schemas/ids/" + subject.get("id"),
-                            "/schemas/guids/" + subject.get("guid").asText(),
-                            "/subjects/" + subject.get("subject").asText() + "/versions/1")
-                    .forEach(path -> serve(path, subject));
-        }
-        registry.start();
+        producer = new RecordedProducer("protobuf-orders.json");
     }
 
     @AfterEach
     void stop() {
-        registry.stop(0);
+        producer.close();
     }
 
     @ParameterizedTest
@@ -92,22 +82,22 @@ class ProtobufRecordsTest {
             extra        | struct<k: list<double>>                | {"k":[1.5,null]}
             """)
     void aFieldIsReadWhereverTheSchemaIsNamed(String field, String type, @Nullable String expected) {
-        ConsumerRecord<byte[], byte[]> namedInHeader = AvroRecordsTest.at(0, 0, bytes("bare"));
-        namedInHeader.headers().add(RecordDecoder.SCHEMA_HEADER, bytes("header"));
+        ConsumerRecord<byte[], byte[]> namedInHeader = AvroRecordsTest.at(0, 0, producer.bytes("bare"));
+        namedInHeader.headers().add(RecordDecoder.SCHEMA_HEADER, producer.bytes("header"));
 
-        assertThat(read(AvroRecordsTest.at(0, 0, bytes("value")), field, type)).isEqualTo(expected);
+        assertThat(read(AvroRecordsTest.at(0, 0, producer.bytes("value")), field, type)).isEqualTo(expected);
         assertThat(read(namedInHeader, field, type)).isEqualTo(expected);
     }
 
     @Test
     void theFirstMessageOfAFileHasNoIndex() {
-        assertThat(read(AvroRecordsTest.at(0, 0, bytes("first")), "id", "string"))
+        assertThat(read(AvroRecordsTest.at(0, 0, producer.bytes("first")), "id", "string"))
                 .isEqualTo("8");
     }
 
     @Test
     void aRecordThatIsCutShortOrANumberThatIsTooLargeDoesNotFit() {
-        byte[] whole = bytes("value");
+        byte[] whole = producer.bytes("value");
 
         assertThatExceptionOfType(MisfitException.class)
                 .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, Arrays.copyOf(whole, whole.length - 1)), "id", "long"));
@@ -118,36 +108,12 @@ class ProtobufRecordsTest {
     @Test
     void aFieldOfATypeThatTheRegistryDoesNotDefineIsNotTakenForNull() {
         assertThatExceptionOfType(MisfitException.class)
-                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, bytes("value")), "fee.scale", "int"))
+                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, producer.bytes("value")), "fee.scale", "int"))
                 .withMessageContaining("does not define");
     }
 
     private @Nullable String read(ConsumerRecord<byte[], byte[]> record, String field, String type) {
-        Projection columns = Fixture.of(SourceKind.LOG, "kafka://broker/events")
-                .add(3, "v", type)
-                .map("v", field)
-                .only("v");
-        WriterSchemas schemas = new WriterSchemas(Map.of(
-                "schema.registry.url",
-                "http://localhost:" + registry.getAddress().getPort()));
-        Object value = AvroRecordsTest.decode(new RecordDecoder(columns, schemas), columns, record)
-                .get(0);
+        Object value = TopicSamplerTest.read(producer.schemas(), record, field, type);
         return value == null ? null : Values.text(value);
-    }
-
-    /** A registry gives the schema's source unless it is asked for the descriptor. */
-    private void serve(String path, JsonNode subject) {
-        registry.createContext(path, exchange -> {
-            byte[] reply = "format=serialized".equals(exchange.getRequestURI().getQuery())
-                    ? subject.toString().getBytes(UTF_8)
-                    : Json.write(Map.of("schemaType", "PROTOBUF", "schema", "syntax = \"proto3\";"));
-            exchange.sendResponseHeaders(200, reply.length);
-            exchange.getResponseBody().write(reply);
-            exchange.close();
-        });
-    }
-
-    private byte[] bytes(String name) {
-        return HexFormat.of().parseHex(sent.get(name).asText());
     }
 }

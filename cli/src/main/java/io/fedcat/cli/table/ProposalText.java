@@ -1,0 +1,69 @@
+package io.fedcat.cli.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.UpsertSpec;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.propose.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A proposal as the YAML that {@code table create} reads. */
+final class ProposalText {
+    private static final Pattern PLAIN_IN_YAML = Pattern.compile("(?!(?i:null|true|false|yes|no|on|off)$)[A-Za-z]\\w*");
+    private static final Pattern PLAIN_IN_A_SHELL = Pattern.compile("[\\w./:=-]+");
+
+    private ProposalText() {}
+
+    static String ofTopic(TableName table, Proposal proposal, String topic, boolean hasBadRecords) {
+        List<String> log = new ArrayList<>(List.of(
+                "  - name: log",
+                "    kind: log",
+                "    location: " + quoted(topic),
+                "    move: {to: files, leave: 1m, every: 30s}"));
+        if (hasBadRecords) {
+            log.add("    bad_records: set_aside");
+        }
+        if (!proposal.mapping().isEmpty()) {
+            log.add("    mapping:");
+            proposal.mapping().forEach((column, field) -> log.add("      " + quoted(column) + ": " + quoted(field)));
+        }
+        return definition(table, proposal, log);
+    }
+
+    static String ofFiles(TableName table, Proposal proposal) {
+        return definition(table, proposal, List.of());
+    }
+
+    static String command(List<String> words) {
+        return words.stream()
+                .map(word -> PLAIN_IN_A_SHELL.matcher(word).matches() ? word : "'" + word.replace("'", "'\\''") + "'")
+                .collect(joining(" "));
+    }
+
+    private static String definition(TableName table, Proposal proposal, List<String> log) {
+        List<String> lines = new ArrayList<>(List.of("table: " + table));
+        UpsertSpec upsert = proposal.upsert();
+        if (upsert != null) {
+            lines.add("upsert: {format: debezium, order_by: %s}".formatted(upsert.orderBy()));
+        }
+        lines.add("columns:");
+        for (ColumnSpec column : proposal.columns()) {
+            lines.add("  - {name: %s, type: %s%s}"
+                    .formatted(quoted(column.name()), quoted(column.type().toString()), column.key() ? ", key: true" : ""));
+        }
+        lines.add("sources:");
+        lines.addAll(log);
+        lines.add("  - {name: files, kind: files, location: %s/%s/files}  # or s3://BUCKET/PATH"
+                .formatted(table.namespace(), table.name()));
+        return String.join("\n", lines);
+    }
+
+    private static String quoted(String text) {
+        return PLAIN_IN_YAML.matcher(text).matches() ? text : new String(Json.write(text), UTF_8);
+    }
+}
