@@ -45,7 +45,7 @@ authority alone, which may be a whole company's.
 ## What TLS costs
 
 Earlier research had put it at 40 to 50% of a server's throughput, for small HTTP replies.
-[docs/security.md](../../docs/security.md#what-it-costs) has what we measured. We use BoringSSL where its library loads. We did
+[docs/security.md](../../docs/security.md#settings) says how to measure it. We use BoringSSL where its library loads. We did
 not measure the JDK's TLS, which is the fallback.
 
 Our first search for capacity told us little. It gave each node one core and each rate one second, to fit the time that we had.
