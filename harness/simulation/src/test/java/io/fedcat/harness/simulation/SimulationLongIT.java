@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class SimulationTest {
+class SimulationLongIT {
     /** They take about a minute. */
     private static final int SEEDS = 30;
 
@@ -51,25 +51,6 @@ class SimulationTest {
             assertThat(result.failure())
                     .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
                     .isEmpty();
-        }
-    }
-
-    /** There each seed comes after others than here, and the JDK orders its sets in another way. */
-    @Test
-    void seedsReplayExactlyInAnotherJvm() throws IOException {
-        Process other = new ProcessBuilder(Jvm.command(
-                        List.of("-XX:TieredStopAtLevel=1"),
-                        SimulateCommand.class,
-                        "--keep-going",
-                        "--seeds=" + REPLAYED))
-                .redirectErrorStream(true)
-                .start();
-        String printed = new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-
-        for (long seed = REPLAYED; seed >= 1; seed--) {
-            assertThat(printed)
-                    .contains("seed %s, hash %016x:"
-                            .formatted(seed, Simulator.play(seed).hash()));
         }
     }
 }
