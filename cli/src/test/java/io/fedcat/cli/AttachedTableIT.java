@@ -98,8 +98,10 @@ class AttachedTableIT extends OnOneNode {
         run("table create -f", definition, "--store-dir", home).text();
         run("table attach-iceberg port.proposed", metadata).text();
 
-        assertThat(run("sql --csv", "SELECT id, port FROM port.proposed ORDER BY id").text())
-                .isEqualTo(run("sql --csv", "SELECT id, port FROM port.calls ORDER BY id").text());
+        assertThat(run("sql --csv", "SELECT id, port FROM port.proposed ORDER BY id")
+                        .text())
+                .isEqualTo(run("sql --csv", "SELECT id, port FROM port.calls ORDER BY id")
+                        .text());
         run("table drop port.proposed").text();
     }
 

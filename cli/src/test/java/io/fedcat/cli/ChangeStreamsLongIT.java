@@ -189,12 +189,18 @@ class ChangeStreamsLongIT extends OnOneNode {
                     change.formatted("d", 2, "null", 40),
                     "torn");
             for (int i = 0; i < values.size(); i++) {
-                var unused = producer.send(new ProducerRecord<>("parcels", "{\"id\": " + (1 + i % 2) + "}", values.get(i)));
+                var unused =
+                        producer.send(new ProducerRecord<>("parcels", "{\"id\": " + (1 + i % 2) + "}", values.get(i)));
             }
         }
 
         String definition = run("table create shop.parcels --from-topic", topic).out();
-        run("table create --store-dir", dir.resolve("stores"), "-f", Files.writeString(dir.resolve("parcels.yaml"), definition)).text();
+        run(
+                        "table create --store-dir",
+                        dir.resolve("stores"),
+                        "-f",
+                        Files.writeString(dir.resolve("parcels.yaml"), definition))
+                .text();
         run("publisher shop.parcels --once").text();
 
         try (Stores stores = new Stores()) {

@@ -60,8 +60,7 @@ final class ProposalOptions {
     }
 
     static RuntimeException misuse() {
-        return ExitCode.USAGE.failure(
-                "expected either --file, or a TABLE with one of --from-topic and --from-iceberg");
+        return ExitCode.USAGE.failure("expected either --file, or a TABLE with one of --from-topic and --from-iceberg");
     }
 
     private static Proposed fromTopic(TableName table, String topic, Consumer<String> note) {
@@ -97,7 +96,8 @@ final class ProposalOptions {
         }
         proposal.mapping().forEach((column, field) -> attach.addAll(List.of("--map", column + "=" + field)));
         proposal.remarks().forEach(note);
-        note.accept("Check this definition, and then run: fedcat table create -f FILE && " + ProposalText.command(attach));
+        note.accept(
+                "Check this definition, and then run: fedcat table create -f FILE && " + ProposalText.command(attach));
         return new Proposed(ProposalText.ofFiles(table, proposal));
     }
 }

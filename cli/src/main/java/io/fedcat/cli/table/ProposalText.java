@@ -54,7 +54,10 @@ final class ProposalText {
         lines.add("columns:");
         for (ColumnSpec column : proposal.columns()) {
             lines.add("  - {name: %s, type: %s%s}"
-                    .formatted(quoted(column.name()), quoted(column.type().toString()), column.key() ? ", key: true" : ""));
+                    .formatted(
+                            quoted(column.name()),
+                            quoted(column.type().toString()),
+                            column.key() ? ", key: true" : ""));
         }
         lines.add("sources:");
         lines.addAll(log);

@@ -1,13 +1,13 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.propose.LogSample;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.Holder;
+import io.fedcat.stores.propose.LogSample;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

@@ -1,6 +1,5 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.propose.LogSample;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
@@ -16,6 +15,7 @@ import io.fedcat.stores.dead.DeadRows;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.propose.LogSample;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;

@@ -2,10 +2,6 @@ package io.fedcat.harness.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.local.Jvm;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;

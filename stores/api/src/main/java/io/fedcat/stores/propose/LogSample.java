@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param reason why the first of those could not
  */
 public record LogSample(
-        Map<String, Shape> valueFields, Map<String, Shape> keyFields, int records, int bad, @Nullable String reason) {}
+        Map<String, Shape> valueFields,
+        Map<String, Shape> keyFields,
+        int records,
+        int bad,
+        @Nullable String reason) {}

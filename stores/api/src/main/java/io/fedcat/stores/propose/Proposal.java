@@ -35,8 +35,8 @@ public final class Proposal {
         Proposal proposal = new Proposal();
         for (ExistingTable.ExistingField field : table.fields()) {
             if (field.type() == null) {
-                proposal.remarks.add(
-                        "'%s' is left out, since no column can have the type %s".formatted(field.name(), field.typeName()));
+                proposal.remarks.add("'%s' is left out, since no column can have the type %s"
+                        .formatted(field.name(), field.typeName()));
             } else {
                 proposal.add(field.name(), field.type(), false, field.name(), "");
             }
@@ -82,7 +82,8 @@ public final class Proposal {
 
     /** Kafka Connect's JSON may put a schema beside each value. */
     private static Optional<Map<String, Shape>> payloadOf(Map<String, Shape> fields) {
-        return fields.keySet().equals(Set.of("schema", "payload")) && fields.get("payload") instanceof Shape.Fields payload
+        return fields.keySet().equals(Set.of("schema", "payload"))
+                        && fields.get("payload") instanceof Shape.Fields payload
                 ? Optional.of(payload.byName())
                 : Optional.empty();
     }

@@ -60,9 +60,8 @@ public sealed interface Shape {
         }
         if (one instanceof Fields first && other instanceof Fields second) {
             Fields all = new Fields(union(first.byName(), second.byName()), first.declared() || second.declared());
-            boolean keepsGrowing =
-                    all.byName().size() > Math.max(first.byName().size(), MOST_UNDECLARED_FIELDS)
-                            && all.byName().size() > 2 * second.byName().size();
+            boolean keepsGrowing = all.byName().size() > Math.max(first.byName().size(), MOST_UNDECLARED_FIELDS)
+                    && all.byName().size() > 2 * second.byName().size();
             return keepsGrowing && !all.declared() ? all.asEntries() : all;
         }
         if (asMap(one) instanceof Entries first

@@ -51,12 +51,15 @@ final class AvroShapes {
                     ? Shape.of(ColumnType.decimal(decimal.getPrecision(), decimal.getScale()))
                     : Shape.Vague.MIXED;
         }
-        return switch (schema.getLogicalType() == null ? "" : schema.getLogicalType().getName()) {
+        return switch (schema.getLogicalType() == null
+                ? ""
+                : schema.getLogicalType().getName()) {
             case "uuid" -> Shape.of(Kind.UUID);
             case "date" -> Shape.of(Kind.DATE);
             case "time-millis", "time-micros" -> Shape.of(Kind.TIME);
             case "timestamp-millis", "timestamp-micros", "timestamp-nanos" -> Shape.of(Kind.TIMESTAMPTZ);
-            case "local-timestamp-millis", "local-timestamp-micros", "local-timestamp-nanos" -> Shape.of(Kind.TIMESTAMP);
+            case "local-timestamp-millis", "local-timestamp-micros", "local-timestamp-nanos" ->
+                Shape.of(Kind.TIMESTAMP);
             default -> plain(schema);
         };
     }

@@ -1,6 +1,5 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.Address;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.Location;
@@ -8,6 +7,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.propose.LogSample;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -54,7 +54,11 @@ public final class KafkaProvider implements LogStore.Provider {
 
     @Override
     public LogSample sample(Location location, StoreSettings settings) {
-        return look(location, settings, (topic, options) -> new TopicSampler(new WriterSchemas(topic.clients().settings())).sample(topic));
+        return look(
+                location,
+                settings,
+                (topic, options) ->
+                        new TopicSampler(new WriterSchemas(topic.clients().settings())).sample(topic));
     }
 
     @Override

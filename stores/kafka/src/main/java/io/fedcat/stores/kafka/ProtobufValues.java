@@ -65,10 +65,7 @@ final class ProtobufValues {
                         .findAny()
                         .map(kind -> of(message, kind))
                         .orElse(null);
-            default ->
-                isWrapper(message.getDescriptorForType())
-                        ? numbered(message, 1)
-                        : fieldsOf(message);
+            default -> isWrapper(message.getDescriptorForType()) ? numbered(message, 1) : fieldsOf(message);
         };
     }
 

@@ -1,25 +1,12 @@
 package io.fedcat.stores.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.sun.net.httpserver.HttpServer;
-import io.fedcat.model.codec.Json;
-import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -85,7 +72,8 @@ class ProtobufRecordsTest {
         ConsumerRecord<byte[], byte[]> namedInHeader = AvroRecordsTest.at(0, 0, producer.bytes("bare"));
         namedInHeader.headers().add(RecordDecoder.SCHEMA_HEADER, producer.bytes("header"));
 
-        assertThat(read(AvroRecordsTest.at(0, 0, producer.bytes("value")), field, type)).isEqualTo(expected);
+        assertThat(read(AvroRecordsTest.at(0, 0, producer.bytes("value")), field, type))
+                .isEqualTo(expected);
         assertThat(read(namedInHeader, field, type)).isEqualTo(expected);
     }
 

@@ -33,7 +33,9 @@ final class RecordedProducer implements AutoCloseable {
     }
 
     WriterSchemas schemas() {
-        return new WriterSchemas(Map.of("schema.registry.url", "http://localhost:" + registry.getAddress().getPort()));
+        return new WriterSchemas(Map.of(
+                "schema.registry.url",
+                "http://localhost:" + registry.getAddress().getPort()));
     }
 
     /** The same record twice: with its schema named before the value, and in a header. */
@@ -56,7 +58,8 @@ final class RecordedProducer implements AutoCloseable {
     private void serve(String path, JsonNode subject) {
         registry.createContext(path, exchange -> {
             byte[] reply = !subject.path("schemaType").asText().equals("PROTOBUF")
-                            || "format=serialized".equals(exchange.getRequestURI().getQuery())
+                            || "format=serialized"
+                                    .equals(exchange.getRequestURI().getQuery())
                     ? subject.toString().getBytes(UTF_8)
                     : Json.write(Map.of("schemaType", "PROTOBUF", "schema", "syntax = \"proto3\";"));
             exchange.sendResponseHeaders(200, reply.length);

@@ -77,15 +77,19 @@ class TopicSamplerTest {
             {"type": "map", "values": {"type": "array", "items": "bytes"}}          | {"k": ["a"]}       | v map<string, list<binary>>
             """)
     void avroIsJudgedByItsSchema(String type, String value, String expected, @TempDir Path dir) throws IOException {
-        String text = "{\"type\": \"record\", \"name\": \"R\", \"fields\": [{\"name\": \"v\", \"type\": " + type + "}]}";
+        String text =
+                "{\"type\": \"record\", \"name\": \"R\", \"fields\": [{\"name\": \"v\", \"type\": " + type + "}]}";
         Files.writeString(dir.resolve("r.avsc"), text);
         Schema schema = new Schema.Parser().parse(text);
         Object record = new GenericDatumReader<>(schema)
                 .read(null, DecoderFactory.get().jsonDecoder(schema, "{\"v\": " + value + "}"));
-        byte[] bytes = new BinaryMessageEncoder<>(GenericData.get(), schema).encode(record).array();
+        byte[] bytes = new BinaryMessageEncoder<>(GenericData.get(), schema)
+                .encode(record)
+                .array();
 
         WriterSchemas schemas = new WriterSchemas(Map.of("avro.schema.directory", dir.toString()));
-        assertThat(columnsFor(schemas, List.of(AvroRecordsTest.at(0, 0, bytes)))).isEqualTo(expected);
+        assertThat(columnsFor(schemas, List.of(AvroRecordsTest.at(0, 0, bytes))))
+                .isEqualTo(expected);
     }
 
     @Test
@@ -123,7 +127,8 @@ class TopicSamplerTest {
     }
 
     private static List<ConsumerRecord<byte[], byte[]>> json(Stream<String> records) {
-        return records.map(record -> AvroRecordsTest.at(0, 0, record.getBytes(UTF_8))).toList();
+        return records.map(record -> AvroRecordsTest.at(0, 0, record.getBytes(UTF_8)))
+                .toList();
     }
 
     private static LogSample sample(WriterSchemas schemas, List<ConsumerRecord<byte[], byte[]>> records) {
@@ -143,8 +148,11 @@ class TopicSamplerTest {
                     .map(record -> read(schemas, record, field, column.type().toString()))
                     .filter(Objects::nonNull)
                     .count();
-            assertThat(values == 0).as("no value in " + field).isEqualTo(List.of(unset).contains(field));
-            columns.add(column.name() + " " + column.type() + " " + proposal.mapping().getOrDefault(column.name(), ""));
+            assertThat(values == 0)
+                    .as("no value in " + field)
+                    .isEqualTo(List.of(unset).contains(field));
+            columns.add(column.name() + " " + column.type() + " "
+                    + proposal.mapping().getOrDefault(column.name(), ""));
         }
         return columns.stream().map(String::strip).collect(joining(", "));
     }
@@ -155,6 +163,7 @@ class TopicSamplerTest {
                 .add(3, "v", type)
                 .map("v", field)
                 .only("v");
-        return AvroRecordsTest.decode(new RecordDecoder(columns, schemas), columns, record).get(0);
+        return AvroRecordsTest.decode(new RecordDecoder(columns, schemas), columns, record)
+                .get(0);
     }
 }
