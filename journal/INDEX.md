@@ -115,6 +115,7 @@
 | [A bad record is published dead](decisions/bad-records.md) | 2027-01-08 | in use |  |
 | [An attached table follows its owner](decisions/a-living-lake.md) | 2027-01-08 | in use |  |
 | [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
+| [Proposed definitions](decisions/proposed-definitions.md) | 2027-01-08 | current |  |
 | [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
 | [Struct, list and map columns](decisions/nested-columns.md) | 2027-01-08 | in use |  |
 | [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
@@ -181,6 +182,7 @@
 | [The cache and the front under faults](runs/cache-and-front-under-faults.md) | 2027-01-05 | past |  |
 | [What a query through the cache still paid for](runs/query-overheads.md) | 2027-01-05 | past |  |
 | [A killed pool at 400,000 events a second, and a survey](runs/a-killed-pool-and-a-survey.md) | 2027-01-08 | past |  |
+| [A quarter of an hour of Tidewater at 16e4f065](runs/a-quarter-of-an-hour-at-16e4f065.md) | 2027-01-08 | past |  |
 | [A query's phases on twenty busy cores](runs/phases-of-a-query-on-twenty-cores.md) | 2027-01-08 | past |  |
 | [Queries, before engines were kept warm](runs/queries-before-warm-engines.md) | 2027-01-08 | past |  |
 | [The five queries at 43dee6c6](runs/five-queries-at-43dee6c6.md) | 2027-01-08 | past |  |

@@ -79,7 +79,7 @@ final class ProposalOptions {
         }
         note.accept("This definition is from the newest %s. Check it, and then run: fedcat table create -f FILE"
                 .formatted(Text.count(sample.records(), "record")));
-        return new Proposed(ProposalText.ofTopic(table, proposal, topic, sample.bad() > 0));
+        return new Proposed(ProposalText.ofTopic(table, proposal, topic, sample));
     }
 
     private Proposed fromIceberg(TableName table, String metadata, Consumer<String> note) {

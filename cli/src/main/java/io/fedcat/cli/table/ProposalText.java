@@ -7,6 +7,7 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.propose.Proposal;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,13 +20,14 @@ final class ProposalText {
 
     private ProposalText() {}
 
-    static String ofTopic(TableName table, Proposal proposal, String topic, boolean hasBadRecords) {
+    static String ofTopic(TableName table, Proposal proposal, String topic, LogSample sample) {
         List<String> log = new ArrayList<>(List.of(
                 "  - name: log",
                 "    kind: log",
                 "    location: " + quoted(topic),
+                "    lanes: " + sample.lanes(),
                 "    move: {to: files, leave: 1m, every: 30s}"));
-        if (hasBadRecords) {
+        if (sample.bad() > 0) {
             log.add("    bad_records: set_aside");
         }
         if (!proposal.mapping().isEmpty()) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason why the first of those could not
  */
 public record LogSample(
+        int lanes,
         Map<String, Shape> valueFields,
         Map<String, Shape> keyFields,
         int records,

@@ -179,10 +179,12 @@ public final class JsonRecords {
         }
 
         private Object nested(int column, Format format, int start, int count) throws IOException {
-            if (format == Format.DEBEZIUM_DECIMAL && count <= BytesColumn.MAX_SHORTCUT) {
+            ColumnType.Kind kind = projection.types().get(column).kind();
+            if (format == Format.DEBEZIUM_DECIMAL
+                    && kind != ColumnType.Kind.NESTED
+                    && count <= BytesColumn.MAX_SHORTCUT) {
                 return new Encoded(TREES.readValue(bytes, offset + start, count, Object.class), format);
             }
-            ColumnType.Kind kind = projection.types().get(column).kind();
             if (kind != ColumnType.Kind.STRING && kind != ColumnType.Kind.NESTED) {
                 return Special.NESTED;
             }
@@ -190,7 +192,8 @@ public final class JsonRecords {
             if (length > RowLength.MAX_READ) {
                 throw projection.tooLong(lane, position);
             }
-            return new String(bytes, offset + start, count, UTF_8);
+            String text = new String(bytes, offset + start, count, UTF_8);
+            return format == Format.PLAIN ? text : new Encoded(text, format);
         }
 
         private Format formatOf(int column) {

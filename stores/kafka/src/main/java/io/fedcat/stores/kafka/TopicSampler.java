@@ -48,7 +48,7 @@ final class TopicSampler {
                 }
             }
         }
-        return result();
+        return result(partitions);
     }
 
     /** @throws StoreException if the registry cannot be asked, since a proposal would then lack fields */
@@ -75,8 +75,8 @@ final class TopicSampler {
         }
     }
 
-    LogSample result() {
-        return new LogSample(valueFields, keyFields, records, bad, reason);
+    LogSample result(int lanes) {
+        return new LogSample(lanes, valueFields, keyFields, records, bad, reason);
     }
 
     private static void addTo(Map<String, Shape> known, Map<String, Shape> found) {

@@ -57,6 +57,15 @@ class TopicSamplerTest {
     }
 
     @Test
+    void aFormatAppliesInsideANestedValueOfAnyLength() {
+        String record = "{\"a\": [" + "\"0000\", ".repeat(100_000) + "null]}";
+
+        assertThat(read(NO_SCHEMAS, json(Stream.of(record)).get(0), "debezium_decimal(a)", "list<decimal(9,2)>"))
+                .asString()
+                .startsWith("[-29293.56, ");
+    }
+
+    @Test
     void anObjectWhoseKeysKeepChangingIsAMap() {
         Stream<String> records = IntStream.range(0, 300).mapToObj(i -> "{\"stock\": {\"sku" + i + "\": 1}}");
 
@@ -134,7 +143,7 @@ class TopicSamplerTest {
     private static LogSample sample(WriterSchemas schemas, List<ConsumerRecord<byte[], byte[]>> records) {
         TopicSampler sampler = new TopicSampler(schemas);
         records.forEach(record -> sampler.add(new KafkaRecord.Consumed(record)));
-        return sampler.result();
+        return sampler.result(1);
     }
 
     /** Each proposed column must take every record, and find a value in one unless it is named as unset. */
