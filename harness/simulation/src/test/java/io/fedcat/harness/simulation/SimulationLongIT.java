@@ -11,7 +11,6 @@ class SimulationLongIT {
     private static final int SEEDS = 30;
 
     private static final int KEYED_SEEDS = 12;
-    private static final long REPLAYED = 6;
 
     @Test
     void theFirstSeedsPassAndReachEveryKindOfFault() {
