@@ -43,6 +43,13 @@ public final class Backup {
     /** Equal for two values of one catalog if a backup of the one would do for the other. Comparing them takes no time. */
     public record Contents(FormatLevel level, long version, Access access, Restores restores) {}
 
+    /** @param restores those that the catalog had been through, oldest first */
+    public record Outline(Label label, int tableCount, int keyCount, List<Grant> grants, List<Restore> restores) {
+        private Outline(Label label, int tableCount, Access access, Restores restores) {
+            this(label, tableCount, access.keyCount(), access.grants().toList(), restores.past());
+        }
+    }
+
     private final FormatLevel level;
     private final Label label;
     private final Tables tables;
@@ -98,26 +105,13 @@ public final class Backup {
         return new Contents(state.level(), state.version(), state.access(), state.restores());
     }
 
-    /** Those that the catalog had been through, oldest first. */
-    public List<Restore> restores() {
-        return restores.past();
-    }
-
-    public int tableCount() {
-        return tables.size();
-    }
-
-    public int keyCount() {
-        return access.keyCount();
+    public Outline outline() {
+        return new Outline(label, tables.size(), access, restores);
     }
 
     /** The grants stay, so a new key gives a principal all that it had. */
     public Backup withoutKeys() {
         return new Backup(level, label, tables, access.withoutKeys(), restores, noticesRequired);
-    }
-
-    public List<Grant> grants() {
-        return access.grants().toList();
     }
 
     public Backup withoutGrants() {
@@ -191,13 +185,30 @@ public final class Backup {
                     Tables.read(in),
                     Access.read(in),
                     Restores.read(in),
-                    in.level().has(FormatLevel.LEVEL_12) && in.item().flag());
+                    readNoticesRequired(in));
             in.finish();
             backup.tables.names().forEach(name -> backup.tables.verify(backup.tables.get(name)));
             return backup;
         } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
             throw damaged(e);
         }
+    }
+
+    /** Refuses what {@link #read} would, with one table in memory at a time. */
+    public static Outline check(InputStream stream) throws IOException {
+        FrameReader in = new FrameReader(stream);
+        try {
+            Outline outline = new Outline(readLabel(in), Tables.check(in), Access.read(in), Restores.read(in));
+            boolean unused = readNoticesRequired(in);
+            in.finish();
+            return outline;
+        } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
+            throw damaged(e);
+        }
+    }
+
+    private static boolean readNoticesRequired(FrameReader in) throws IOException {
+        return in.level().has(FormatLevel.LEVEL_12) && in.item().flag();
     }
 
     /** Reads only the beginning, so the rest may be damaged. */

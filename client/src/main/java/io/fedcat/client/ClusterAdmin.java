@@ -1,5 +1,6 @@
 package io.fedcat.client;
 
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.client.transport.Call;
@@ -81,6 +82,11 @@ public final class ClusterAdmin {
     /** The bytes of a backup that holds every commit saved before this call. */
     public CompletableFuture<byte[]> backup() {
         return caller.call(Call.read(new Query("/v1/backup")).taking(SLOW)).thenApply(Reply::bodyIfOk);
+    }
+
+    /** Likewise, but of any size: it replaces a file's contents as it arrives. The file is not synced, and a failure leaves a part in it. */
+    public CompletableFuture<Void> backup(Path file) {
+        return BackupDownload.fromAnyNode(caller, file, SLOW, 0);
     }
 
     /** The restores so far, and the first quarantined tables, or those that follow one. */

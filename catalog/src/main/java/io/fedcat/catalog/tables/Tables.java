@@ -355,6 +355,24 @@ public final class Tables {
                 charges);
     }
 
+    /** Refuses what {@link #read} and {@link #verify} would, but keeps nothing. It gives the number of tables. */
+    public static int check(FrameReader in) throws IOException {
+        ByteReader head = in.item();
+        Tables none = new Tables(
+                new CatalogId(head.number()), LiveTables.NONE, Tombstones.NONE, Departures.NONE, head.number(), TableCharges.NONE);
+        int count = in.item().upTo(Integer.MAX_VALUE);
+        TableName last = null;
+        for (int i = 0; i < count; i++) {
+            TableState state = TableState.read(in.item());
+            none.verify(state);
+            BrokenInvariant.unless(last == null || last.compareTo(state.name()) < 0, "names in order", state.name());
+            last = state.name();
+        }
+        var unusedDropped = Tombstones.read(in);
+        var unusedDepartures = Departures.read(in);
+        return count;
+    }
+
     LiveTables live() {
         return live;
     }

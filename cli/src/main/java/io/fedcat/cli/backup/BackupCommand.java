@@ -68,11 +68,11 @@ public final class BackupCommand extends KeptRowsCommands {
             save(new TakePin("backup-" + Instant.now().toEpochMilli(), null, user(), pin.toMillis()));
         }
         boolean recorded = !copy && catalog().clock().join().level().has(FormatLevel.LEVEL_12);
-        Backup backup = BackupFile.write(file, () -> {
+        Backup.Outline backup = BackupFile.write(file, draft -> {
             if (recorded) {
                 save(RecordBackup.BEGINNING);
             }
-            return catalog().cluster().backup().join();
+            catalog().cluster().backup(draft).join();
         });
         if (recorded) {
             save(new RecordBackup(backup.label().version()));
@@ -205,7 +205,7 @@ public final class BackupCommand extends KeptRowsCommands {
                 .formatted(table);
     }
 
-    private void describe(Backup backup, boolean listsGrants) {
+    private void describe(Backup.Outline backup, boolean listsGrants) {
         Backup.Label label = backup.label();
         Summary summary = new Summary(
                 label.cluster(),

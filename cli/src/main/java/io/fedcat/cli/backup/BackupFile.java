@@ -1,5 +1,7 @@
 package io.fedcat.cli.backup;
 
+import java.util.function.Consumer;
+import io.fedcat.server.storage.DataDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.Backup;
@@ -16,9 +18,9 @@ import java.util.function.Supplier;
 final class BackupFile {
     private BackupFile() {}
 
-    static Backup read(Path file) {
+    static Backup.Outline read(Path file) {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-            return Backup.read(in);
+            return Backup.check(in);
         } catch (IOException e) {
             throw ExitCode.FAILED.failure("cannot read %s: %s".formatted(file, e.getMessage()));
         }
@@ -27,9 +29,9 @@ final class BackupFile {
     /**
      * It replaces an earlier backup only once it is synced and has been read back.
      *
-     * @param take is called only once the directory has proved writable, so that a mistyped name changes nothing in the catalog
+     * @param take fills the file that it is given. It is called only once the directory has proved writable, so that a mistyped name changes nothing in the catalog
      */
-    static Backup write(Path file, Supplier<byte[]> take) throws IOException {
+    static Backup.Outline write(Path file, Consumer<Path> take) throws IOException {
         if (Files.isDirectory(file)) {
             throw ExitCode.USAGE.failure("expected the name of a file; found the directory " + file);
         }
@@ -38,9 +40,9 @@ final class BackupFile {
             throw ExitCode.FAILED.failure("there is no directory " + directory);
         }
         try (BackupDraft draft = new BackupDraft(directory, "backup-")) {
-            byte[] bytes = take.get();
-            draft.write(out -> out.write(bytes));
-            Backup backup = read(draft.file());
+            take.accept(draft.file());
+            DataDirectory.sync(draft.file());
+            Backup.Outline backup = read(draft.file());
             requireNoNewer(file, backup);
             draft.publishAs(file);
             return backup;
@@ -48,7 +50,7 @@ final class BackupFile {
     }
 
     /** Collectors may have passed this backup already, on the strength of the newer one. */
-    private static void requireNoNewer(Path file, Backup backup) {
+    private static void requireNoNewer(Path file, Backup.Outline backup) {
         Backup.Label present;
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
             present = Backup.readLabel(in);

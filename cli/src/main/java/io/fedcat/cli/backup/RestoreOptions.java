@@ -48,7 +48,7 @@ public final class RestoreOptions {
     public RestoreChoices choicesFor(Path file) {
         RestoreChoices choices = new RestoreChoices(keys, grants, clock);
         try {
-            choices.applyTo(BackupFile.read(file));
+            choices.requireMadeFor(BackupFile.read(file));
         } catch (IllegalArgumentException unanswered) {
             throw ExitCode.USAGE.failure(String.valueOf(unanswered.getMessage()));
         }

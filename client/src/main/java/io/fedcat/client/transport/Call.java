@@ -1,5 +1,6 @@
 package io.fedcat.client.transport;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.request.Submission;
@@ -31,12 +32,20 @@ public record Call(
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
 
-    /** @param uri asked anew for each node that is tried */
+    /**
+     * @param uri asked anew for each node that is tried
+     * @param sink takes the parts of a successful reply's body, which the reply then lacks
+     */
     record Http(
             HttpMethod method,
             Supplier<String> uri,
             boolean walksHistory,
-            @Nullable Buffer body) implements Message {
+            @Nullable Buffer body,
+            @Nullable Consumer<byte[]> sink) implements Message {
+        Http(HttpMethod method, Supplier<String> uri, boolean walksHistory, @Nullable Buffer body) {
+            this(method, uri, walksHistory, body, null);
+        }
+
         Http(HttpMethod method, Supplier<String> uri) {
             this(method, uri, false, null);
         }
@@ -53,6 +62,8 @@ public record Call(
 
     /** Otherwise a walk that takes longer than the usual silence would be given up and begun again, for ever. */
     private static final long WALK_SILENCE_MS = 60_000;
+
+    private static final long LONGEST_DOWNLOAD_MS = Duration.ofDays(1).toMillis();
 
     public static Call cut(Collection<Wanted> tables) {
         return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
@@ -79,6 +90,11 @@ public record Call(
                 () -> query.apply(Math.max(0, wait.toMillis() - NANOSECONDS.toMillis(System.nanoTime() - startNanos)))
                         .toString();
         return new Call(new Http(HttpMethod.GET, uri, true, null), false, 0, null).taking(wait);
+    }
+
+    /** A read of any size, from one node. It may take as long as its bytes keep coming. */
+    public static Call download(Query query, URI node, Consumer<byte[]> sink) {
+        return new Call(new Http(HttpMethod.GET, query::toString, false, null, sink), false, LONGEST_DOWNLOAD_MS, node);
     }
 
     public static Call write(HttpMethod method, String path) {
@@ -118,6 +134,9 @@ public record Call(
 
     /** How long a node may stay silent before the connection is given up. */
     long silenceMs() {
+        if (message instanceof Http http && http.sink != null) {
+            return WALK_SILENCE_MS;
+        }
         return extraMs + (walksHistory() ? WALK_SILENCE_MS : SILENCE_MS);
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import java.util.function.Consumer;
+import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.Headers;
@@ -48,11 +50,11 @@ final class HttpCalls {
         }
         HttpClientConnection reused = idle.pollLast();
         return reused != null
-                ? exchange(reused, request, message.body(), silenceMs)
+                ? exchange(reused, request, message, silenceMs)
                 : connect.get().compose(connection -> {
                     open.add(connection);
                     connection.closeHandler(unused -> discard(connection));
-                    return exchange(connection, request, message.body(), silenceMs);
+                    return exchange(connection, request, message, silenceMs);
                 });
     }
 
@@ -61,15 +63,15 @@ final class HttpCalls {
     }
 
     private Future<Reply> exchange(
-            HttpClientConnection connection, RequestOptions request, @Nullable Buffer content, long silenceMs) {
+            HttpClientConnection connection, RequestOptions request, Call.Http message, long silenceMs) {
+        Buffer content = message.body();
         Promise<Reply> reply = Promise.promise();
         Silence silence = new Silence(
                 silenceMs + Call.sendingMs(content == null ? 0 : content.length()),
                 () -> reply.tryFail("it stayed silent"));
         dialler.request(connection, request)
                 .compose(open -> content == null ? open.send() : open.send(content))
-                .compose(response -> response.handler(part -> silence.broken())
-                        .body()
+                .compose(response -> bodyOf(response, message.sink(), silence, reply)
                         .map(body -> new Reply(
                                 response.statusCode(),
                                 hintsOf(response),
@@ -85,6 +87,25 @@ final class HttpCalls {
                 connection.close();
             }
         });
+    }
+
+    private static Future<Buffer> bodyOf(
+            HttpClientResponse response, @Nullable Consumer<byte[]> sink, Silence silence, Promise<Reply> reply) {
+        if (sink == null || response.statusCode() != 200) {
+            return response.handler(part -> silence.broken()).body();
+        }
+        return response.handler(part -> {
+                    silence.broken();
+                    try {
+                        if (!reply.future().isComplete()) {
+                            sink.accept(part.getBytes());
+                        }
+                    } catch (UncheckedIOException e) {
+                        reply.tryFail(e);
+                    }
+                })
+                .end()
+                .map(Buffer.buffer());
     }
 
     /** Gives a reply up once none of it has come for some time. A large one may take far longer than that in all. */

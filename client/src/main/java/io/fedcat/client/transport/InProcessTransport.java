@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.model.error.ErrorCode;
@@ -82,10 +84,19 @@ public final class InProcessTransport implements Transport {
             return node.http(
                     http.method().name(),
                     http.uri().get(),
-                    http.body() == null ? new byte[0] : http.body().getBytes());
+                    http.body() == null ? new byte[0] : http.body().getBytes())
+ .thenApply(reply -> passBody(reply, http.sink()));
         }
         byte[] body = ((Call.Streamed) call.message()).body();
         return call.isWrite() ? node.submit(body) : node.cut(body);
+    }
+
+    private static Reply passBody(Reply reply, @Nullable Consumer<byte[]> sink) {
+        if (sink == null || reply.status() != 200) {
+            return reply;
+        }
+        sink.accept(reply.body());
+        return new Reply(reply.status(), reply.hints(), new byte[0], reply.catalog());
     }
 
     @Override

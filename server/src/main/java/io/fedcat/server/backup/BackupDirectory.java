@@ -56,7 +56,7 @@ public record BackupDirectory(Path path) {
     private static boolean continuesAll(Entry last, Collection<Entry> candidates) throws IOException {
         List<RestoreList.Restore> restores;
         try (InputStream in = new BufferedInputStream(Files.newInputStream(last.file()))) {
-            restores = Backup.read(in).restores();
+            restores = Backup.check(in).restores();
         }
         return candidates.stream()
                 .filter(other -> !other.equals(last))

@@ -23,8 +23,15 @@ public record RestoreChoices(
         DROP
     }
 
-    /** @throws IllegalArgumentException if the backup has keys or grants whose fate was not chosen */
+    /** It first calls {@link #requireMadeFor}. */
     public Backup applyTo(Backup backup) {
+        requireMadeFor(backup.outline());
+        Backup chosen = keys == Fate.DROP ? backup.withoutKeys() : backup;
+        return grants == Fate.DROP ? chosen.withoutGrants() : chosen;
+    }
+
+    /** @throws IllegalArgumentException if the backup has keys or grants whose fate was not chosen */
+    public void requireMadeFor(Backup.Outline backup) {
         List<String> unanswered = new ArrayList<>();
         if (keys == null && backup.keyCount() > 0) {
             unanswered.add("--keys keep or --keys drop");
@@ -43,8 +50,6 @@ public record RestoreChoices(
                                     backup.grants().size(),
                                     Instant.ofEpochMilli(backup.label().takenAtMs())));
         }
-        Backup chosen = keys == Fate.DROP ? backup.withoutKeys() : backup;
-        return grants == Fate.DROP ? chosen.withoutGrants() : chosen;
     }
 
     public long nowMs() {

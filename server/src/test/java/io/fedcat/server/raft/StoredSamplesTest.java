@@ -79,7 +79,9 @@ class StoredSamplesTest {
         byte[] stored = Files.readAllBytes(sample.resolve("backup"));
         ByteArrayOutputStream again = new ByteArrayOutputStream();
 
-        Backup.read(new ByteArrayInputStream(stored)).write(again);
+        Backup backup = Backup.read(new ByteArrayInputStream(stored));
+        backup.write(again);
+        assertThat(Backup.check(new ByteArrayInputStream(stored))).isEqualTo(backup.outline());
 
         assertThat(again.toByteArray()).isEqualTo(stored);
     }
