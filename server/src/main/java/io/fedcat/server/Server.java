@@ -1,5 +1,8 @@
 package io.fedcat.server;
 
+import java.util.function.LongSupplier;
+import io.fedcat.server.audit.Backlogs;
+import io.fedcat.server.audit.Succession;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
@@ -87,11 +90,13 @@ final class Server {
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
         long loadedIndex = disk.position().index();
-        Corroboration corroboration =
-                new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
-        corroboration.start();
-        Auditor auditor = new Auditor(config.member(), peers, raft.machine(), corroboration, disk::voters, loadedIndex);
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
+        Corroboration corroboration = new Corroboration(
+                config.member(), peers, raft.machine(), new Succession(gate, disk, raft.machine(), readIndex), raft.inbox()::learnCommitFrom);
+        corroboration.start();
+        LongSupplier backlog = () -> disk.position().index() - raft.machine().appliedIndex();
+        Backlogs backlogs = new Backlogs(backlog);
+        Auditor auditor = new Auditor(config.member(), peers, raft.machine(), corroboration, backlogs, disk::voters, loadedIndex);
         Recovery recovery = new Recovery(config, peers, gate, disk, readIndex);
         VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
@@ -105,7 +110,7 @@ final class Server {
                 Path.of(config.dataDir()), () -> raft.machine().catalog().historyBytes());
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk, capacities);
         Proposer proposer =
-                new Proposer(config, raft, directory.level(), capacities::ofMajority, disk.health()::majorityLatencyMs);
+                new Proposer(config, raft, directory.level(), capacities::ofMajority, disk.health()::majorityLatencyMs, backlogs::gapNanos);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
         VotersOnly votersOnly = new VotersOnly(config, peers, disk::voters, raft::beingAdded);
@@ -121,7 +126,7 @@ final class Server {
                         new Membership(configFile, raft, proposer, recovery, levels),
                         confirmedCatalog(peers, barrier),
                         callers));
-        BooleanSupplier behind = () -> disk.position().index() - raft.machine().appliedIndex() > FAR_BEHIND_ENTRIES;
+        BooleanSupplier behind = () -> backlog.getAsLong() > FAR_BEHIND_ENTRIES;
         NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine(), behind);
         QueryRunner queries =
                 new LocalQueries(config.cluster(), () -> barrier.fresh().catalog(), watch.tables());

@@ -46,6 +46,7 @@ public final class Auditor {
     private final Network peers;
     private final ReplicatedCatalog machine;
     private final Corroboration corroboration;
+    private final Backlogs backlogs;
     private final Supplier<List<Member>> voters;
     private final Map<Member, Comparison> latest = new HashMap<>();
     private final Set<Member> asking = new HashSet<>();
@@ -61,9 +62,11 @@ public final class Auditor {
             Network peers,
             ReplicatedCatalog machine,
             Corroboration corroboration,
+            Backlogs backlogs,
             Supplier<List<Member>> voters,
             long loadedIndex) {
         this.corroboration = corroboration;
+        this.backlogs = backlogs;
         this.self = self;
         this.peers = peers;
         this.machine = machine;
@@ -77,19 +80,21 @@ public final class Auditor {
     }
 
     /**
-     * Gives the checkpoint at the asker's last applied entry, or at this node's own if that is earlier. A question that names
+     * Gives the checkpoint at the asker's last applied entry, or at this node's own if that is earlier, and its backlog. A question that names
      * a term is a leader's {@link Corroboration}, which shares this connection because a new leader finds it open.
      */
     public CompletableFuture<byte[]> answer(Member asker, byte[] question) {
         ByteReader in = new ByteReader(question);
         long index = in.number();
         long term = in.number();
-        CompletableFuture<Checkpoint> checkpoint = term == NO_TERM
-                ? CompletableFuture.completedFuture(machine.checkpoints()
-                        .at(Math.min(index, machine.appliedIndex()))
-                        .orElse(Checkpoint.NONE))
-                : corroboration.answer(asker, new Position(term, index));
-        return checkpoint.thenApply(found -> found.write(new ByteWriter()).toArray());
+        if (term != NO_TERM) {
+            return corroboration.answer(asker, new Position(term, index), in);
+        }
+        Checkpoint found = machine.checkpoints()
+                .at(Math.min(index, machine.appliedIndex()))
+                .orElse(Checkpoint.NONE);
+        return CompletableFuture.completedFuture(
+                found.write(new ByteWriter()).number(backlogs.own()).toArray());
     }
 
     /**
@@ -120,11 +125,20 @@ public final class Auditor {
             if (!voter.equals(self) && asking.add(voter)) {
                 peers.call(voter, MessageType.AUDIT, question, TIMEOUT_MS).whenComplete((answer, failure) -> {
                     asking.remove(voter);
-                    compare(voter, failure == null ? Checkpoint.read(new ByteReader(answer)) : Checkpoint.NONE);
+                    compare(voter, failure == null ? hear(voter, new ByteReader(answer)) : Checkpoint.NONE);
                 });
             }
         }
         judge();
+    }
+
+    /** A release before level 13 does not say what its backlog is. */
+    private Checkpoint hear(Member voter, ByteReader answer) {
+        Checkpoint theirs = Checkpoint.read(answer);
+        if (answer.remaining() > 0 && theirs.index() > 0) {
+            backlogs.heard(voter, theirs.index(), answer.number(), System.nanoTime());
+        }
+        return theirs;
     }
 
     private void compare(Member voter, Checkpoint theirs) {

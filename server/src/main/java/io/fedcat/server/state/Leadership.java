@@ -61,7 +61,7 @@ public final class Leadership {
         return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
-    /** Whether it has revealed an entry of its own. From then on, no node has acknowledged or served a later one. */
+    /** Whether it has revealed an entry of its own, or inherited one. From then on, no node has acknowledged or served a later one. */
     public boolean isEstablished() {
         return established;
     }
@@ -111,6 +111,14 @@ public final class Leadership {
             revealed = next.entry;
             established = true;
             next.revealed.complete(null);
+        }
+    }
+
+    /** Reveals an entry of an earlier term, which a majority has matched and beyond which no node can have shown any. */
+    public synchronized void inherit(Applied entry) {
+        if (!established && stampMs() <= entry.catalog().clockMs() + Catalog.CLOCK_LAG_MS) {
+            revealed = entry;
+            established = true;
         }
     }
 

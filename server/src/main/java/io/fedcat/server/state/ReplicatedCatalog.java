@@ -39,10 +39,16 @@ public final class ReplicatedCatalog {
         void changed(Checkpoint previous, Checkpoint entry, CatalogChanges changes);
     }
 
+    /** Is told of each entry that this node begins to apply as the leader, on the apply thread. */
+    public interface Corroborator {
+        void applying(Leadership leadership, long index, int commands);
+    }
+
     private final Member self;
     private final UnaryOperator<Catalog> offloadHistory;
     private final Watchers watchers = new Watchers();
     private final Checkpoints checkpoints = new Checkpoints();
+    private final LastMatch lastMatch = new LastMatch();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
 
@@ -50,7 +56,7 @@ public final class ReplicatedCatalog {
     private volatile Consumer<FormatLevel> levelListener = level -> {};
 
     private volatile @Nullable ChangeListener changeListener;
-    private volatile @Nullable ObjLongConsumer<Leadership> corroborator;
+    private volatile @Nullable Corroborator corroborator;
     private volatile Applied applied = Applied.NOTHING;
     private volatile @Nullable CatalogTag tag;
     private volatile boolean corroborated = true;
@@ -119,6 +125,10 @@ public final class ReplicatedCatalog {
         return checkpoints;
     }
 
+    public LastMatch lastMatch() {
+        return lastMatch;
+    }
+
     /** Whether the other voters bear out what this node has applied. A leader serves no read or write otherwise. */
     public boolean isCorroborated() {
         return corroborated;
@@ -175,12 +185,8 @@ public final class ReplicatedCatalog {
         applyListener = listener;
     }
 
-    /**
-     * From now on, a leader does not {@link Leadership#reveal} an entry just because it has applied it.
-     *
-     * @param corroborator is told of each entry that this node begins to apply as the leader, on the apply thread
-     */
-    public void revealOnlyWhenTold(ObjLongConsumer<Leadership> corroborator) {
+    /** From now on, a leader does not {@link Leadership#reveal} an entry just because it has applied it. */
+    public void revealOnlyWhenTold(Corroborator corroborator) {
         this.corroborator = corroborator;
     }
 
@@ -201,11 +207,11 @@ public final class ReplicatedCatalog {
     public List<Result> apply(long term, long index, ByteBuffer logged, List<Command> commands) {
         Leadership current = leadership;
         Leadership own = current != null && current.term() == term ? current : null;
-        ObjLongConsumer<Leadership> asking = corroborator;
+        Corroborator asking = corroborator;
         if (own != null) {
             own.applying(index);
             if (asking != null) {
-                asking.accept(own, index);
+                asking.applying(own, index, commands.size());
             }
         }
         List<Result> results = new ArrayList<>(commands.size());
@@ -235,6 +241,8 @@ public final class ReplicatedCatalog {
             if (asking == null) {
                 own.reveal(index);
             }
+        } else {
+            lastMatch.applied(entry);
         }
         publish(entry);
         changed.forEach(watchers::wake);
@@ -249,6 +257,7 @@ public final class ReplicatedCatalog {
 
     public void restore(Applied restored) {
         checkpoints.clear();
+        lastMatch.forget();
         publish(restored.with(offloadHistory.apply(restored.catalog())));
         // A snapshot does not say when its voters were chosen.
         loadedSnapshotIndex = restored.index();

@@ -1,5 +1,6 @@
 package io.fedcat.server.write;
 
+import java.util.function.LongUnaryOperator;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
@@ -65,6 +66,7 @@ final class Batcher {
     private final Log log;
     private final ObjLongConsumer<Request<?>> onQueued;
     private final LongSupplier syncMs;
+    private final LongUnaryOperator gapNanos;
     private final WriteQueue<Awaited> queue = new WriteQueue<>();
 
     /**
@@ -77,6 +79,10 @@ final class Batcher {
     private final RefusedWrites refused = new RefusedWrites(Runtime.getRuntime().maxMemory() / 64);
 
     private long gatherUntilNanos = System.nanoTime();
+
+    /** Until then even a full entry waits. */
+    private long pacedUntilNanos = gatherUntilNanos;
+
     private boolean gathering;
 
     /** The entries that have not been applied. */
@@ -92,7 +98,9 @@ final class Batcher {
             Supplier<@Nullable Leadership> leading,
             Log log,
             ObjLongConsumer<Request<?>> onQueued,
-            LongSupplier syncMs) {
+            LongSupplier syncMs,
+ LongUnaryOperator gapNanos) {
+ this.gapNanos = gapNanos;
         this.leading = leading;
         this.log = log;
         this.onQueued = onQueued;
@@ -146,8 +154,9 @@ final class Batcher {
     }
 
     private boolean keepsGathering() {
-        long leftNanos = gatherUntilNanos - System.nanoTime();
-        if (leftNanos <= 0 || queue.count() >= WriteQueue.MAX_IN_ENTRY) {
+        long leftNanos =
+                (queue.count() >= WriteQueue.MAX_IN_ENTRY ? pacedUntilNanos : gatherUntilNanos) - System.nanoTime();
+        if (leftNanos <= 0) {
             return false;
         }
         if (!gathering) {
@@ -178,7 +187,10 @@ final class Batcher {
                 requests.stream().map(AttributedRequest::submission).toList();
         byte[] entry = Entries.submit(stampMs, requests);
         int bytes = entry.length;
-        gatherUntilNanos = System.nanoTime() + (batch.size() >= BUSY_ENTRY ? BUSY_GAP_NANOS : 0);
+        long now = System.nanoTime();
+        long gap = gapNanos.applyAsLong(now);
+        pacedUntilNanos = now + gap;
+        gatherUntilNanos = now + Math.max(gap, batch.size() >= BUSY_ENTRY ? BUSY_GAP_NANOS : 0);
         underWay++;
         unanswered++;
         bytesUnderWay += bytes;

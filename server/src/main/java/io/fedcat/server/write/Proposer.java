@@ -1,5 +1,6 @@
 package io.fedcat.server.write;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -56,20 +57,22 @@ public final class Proposer {
      * @param foundingLevel at which a new catalog begins
      * @param capacity what a majority of the voters can hold. It must not block
      * @param syncMs how long a majority takes to sync
+     * @param gapNanos by the present time, how long to wait after an entry for the sake of a voter that is behind
      */
     public Proposer(
             NodeConfig config,
             RaftNode raft,
             FormatLevel foundingLevel,
             Supplier<Capacity> capacity,
-            LongSupplier syncMs) {
+            LongSupplier syncMs,
+ LongUnaryOperator gapNanos) {
         this.retentionMs = config.retentionMs();
         this.segmentBytes = Math.min(MAX_SEGMENT_BYTES, HISTORY_BYTES_PER_COMMIT * config.snapshotEvery());
         this.capacity = capacity;
         this.raft = raft;
         this.foundingLevel = foundingLevel;
         this.machine = raft.machine();
-        this.batcher = new Batcher(machine::leadership, raft::propose, heap::count, syncMs);
+        this.batcher = new Batcher(machine::leadership, raft::propose, heap::count, syncMs, gapNanos);
     }
 
     public void startTicking() {

@@ -1,5 +1,7 @@
 package io.fedcat.server.simulation;
 
+import io.fedcat.server.audit.Backlogs;
+import io.fedcat.server.audit.Succession;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
@@ -60,6 +62,9 @@ final class Incarnation implements Network {
     /** Whether it applies entries otherwise than the others do. */
     boolean diverged;
 
+    /** Whether a leader's question fails to make it apply at once. */
+    boolean slow;
+
     private final Auditor auditor;
 
     private final ReadIndexProtocol readIndex;
@@ -83,11 +88,13 @@ final class Incarnation implements Network {
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         readIndex = new ReadIndexProtocol(self, this, gate, disk, machine);
-        corroboration = new Corroboration(self, this, machine, (leader, committed) -> {
+        corroboration = new Corroboration(self, this, machine, new Succession(gate, disk, machine, readIndex), (leader, committed) -> {
             raft.learnCommit(committed);
-            raft.apply();
+            if (!slow) {
+                raft.apply();
+            }
         });
-        auditor = new Auditor(self, this, machine, corroboration, disk::voters, 0);
+        auditor = new Auditor(self, this, machine, corroboration, new Backlogs(() -> 0), disk::voters, 0);
         recovery = new Recovery(config, this, gate, disk, readIndex);
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         recovery.start();

@@ -1,5 +1,6 @@
 package io.fedcat.server.write;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,6 +32,21 @@ class BatcherTest {
     private final List<CompletableFuture<List<Result>>> underWay = new CopyOnWriteArrayList<>();
     private final List<Runnable> appliers = new ArrayList<>();
     private final List<Long> counted = new ArrayList<>();
+
+    private long gapNanos;
+
+    @Test
+    void evenAFullEntryWaitsForAVoterThatIsBehind() {
+        machine.lead(1, List.of(SELF));
+        gapNanos = TimeUnit.HOURS.toNanos(1);
+        Batcher batcher = batcher(5);
+
+        for (int table = 0; table < 1000; table++) {
+            assertThat(batcher.submit(request("a.t" + table), 100)).isNotDone();
+        }
+
+        assertThat(underWay).hasSize(1);
+    }
 
     @Test
     void heavyRequestsShareTheSyncOfASlowDisk() {
@@ -119,7 +135,8 @@ class BatcherTest {
                     return underWay.get(underWay.size() - 1);
                 },
                 (request, bytes) -> counted.add(bytes),
-                () -> syncMs);
+                () -> syncMs,
+ now -> gapNanos);
     }
 
     private static void submitHeavy(Batcher batcher, int count) {
