@@ -180,12 +180,7 @@ public final class Backup {
         try {
             Label label = readLabel(in);
             Backup backup = new Backup(
-                    in.level(),
-                    label,
-                    Tables.read(in),
-                    Access.read(in),
-                    Restores.read(in),
-                    readNoticesRequired(in));
+                    in.level(), label, Tables.read(in), Access.read(in), Restores.read(in), readNoticesRequired(in));
             in.finish();
             backup.tables.names().forEach(name -> backup.tables.verify(backup.tables.get(name)));
             return backup;

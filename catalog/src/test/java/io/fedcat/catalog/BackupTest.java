@@ -212,7 +212,8 @@ class BackupTest {
             damaged[i] ^= 1;
             for (byte[] bad : List.of(damaged, Arrays.copyOf(backup, i))) {
                 assertThatThrownBy(() -> restore(bad, 1)).isInstanceOf(IOException.class);
-                assertThatThrownBy(() -> Backup.check(new ByteArrayInputStream(bad))).isInstanceOf(IOException.class);
+                assertThatThrownBy(() -> Backup.check(new ByteArrayInputStream(bad)))
+                        .isInstanceOf(IOException.class);
             }
         }
     }

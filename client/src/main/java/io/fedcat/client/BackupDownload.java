@@ -15,13 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One node's backup on its way into a file. Two nodes' bytes differ, so the nodes are asked strictly in turn. */
 final class BackupDownload {
     private static final int TRIES_PER_NODE = 3;
- private static final Call CLOCK = Call.read(new Query("/v1/clock"));
+    private static final Call CLOCK = Call.read(new Query("/v1/clock"));
 
     private final OutputStream out;
     private @Nullable IOException unwritten;
@@ -42,10 +41,10 @@ final class BackupDownload {
                 .thenCompose(serving -> caller.knownNodes())
                 .thenCompose(nodes -> new BackupDownload(file)
                         .from(caller, nodes.get(tried % nodes.size()))
-                        .exceptionallyCompose(failure ->
-                                tried + 1 < TRIES_PER_NODE * nodes.size() && Problem.of(failure).code() == ErrorCode.UNAVAILABLE
-                                        ? fromAnyNode(caller, file, patience, tried + 1)
-                                        : CompletableFuture.failedFuture(failure)));
+                        .exceptionallyCompose(failure -> tried + 1 < TRIES_PER_NODE * nodes.size()
+                                        && Problem.of(failure).code() == ErrorCode.UNAVAILABLE
+                                ? fromAnyNode(caller, file, patience, tried + 1)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<Void> from(Transport caller, URI node) {

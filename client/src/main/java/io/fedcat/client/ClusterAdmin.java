@@ -1,6 +1,5 @@
 package io.fedcat.client;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.client.transport.Call;
@@ -18,6 +17,7 @@ import io.fedcat.model.table.TableName;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,13 @@
 package io.fedcat.server;
 
-import java.util.function.LongSupplier;
-import io.fedcat.server.audit.Backlogs;
-import io.fedcat.server.audit.Succession;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Backlogs;
 import io.fedcat.server.audit.Corroboration;
+import io.fedcat.server.audit.Succession;
 import io.fedcat.server.backup.AutomaticBackups;
 import io.fedcat.server.backup.BackupDirectory;
 import io.fedcat.server.directory.NodeDirectory;
@@ -56,6 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -92,11 +92,16 @@ final class Server {
         long loadedIndex = disk.position().index();
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
         Corroboration corroboration = new Corroboration(
-                config.member(), peers, raft.machine(), new Succession(gate, disk, raft.machine(), readIndex), raft.inbox()::learnCommitFrom);
+                config.member(),
+                peers,
+                raft.machine(),
+                new Succession(gate, disk, raft.machine(), readIndex),
+                raft.inbox()::learnCommitFrom);
         corroboration.start();
         LongSupplier backlog = () -> disk.position().index() - raft.machine().appliedIndex();
         Backlogs backlogs = new Backlogs(backlog);
-        Auditor auditor = new Auditor(config.member(), peers, raft.machine(), corroboration, backlogs, disk::voters, loadedIndex);
+        Auditor auditor =
+                new Auditor(config.member(), peers, raft.machine(), corroboration, backlogs, disk::voters, loadedIndex);
         Recovery recovery = new Recovery(config, peers, gate, disk, readIndex);
         VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
@@ -109,8 +114,13 @@ final class Server {
         capacities.start(
                 Path.of(config.dataDir()), () -> raft.machine().catalog().historyBytes());
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk, capacities);
-        Proposer proposer =
-                new Proposer(config, raft, directory.level(), capacities::ofMajority, disk.health()::majorityLatencyMs, backlogs::gapNanos);
+        Proposer proposer = new Proposer(
+                config,
+                raft,
+                directory.level(),
+                capacities::ofMajority,
+                disk.health()::majorityLatencyMs,
+                backlogs::gapNanos);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
         VotersOnly votersOnly = new VotersOnly(config, peers, disk::voters, raft::beingAdded);

@@ -1,26 +1,19 @@
 package io.fedcat.acceptance.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import io.fedcat.catalog.Backup;
-import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Events;
-import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.catalog.Backup;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.model.Headers;
 import io.fedcat.model.request.Commit;
-import io.fedcat.model.request.Outcome;
-import io.fedcat.model.request.RequestId;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +26,10 @@ class BackupDownloadIT {
     void aBackupReplacesAFileFromAnyNodeThatIsUpAndAFullDiskIsNamed(@TempDir Path directory) throws IOException {
         LocalCluster cluster = testbed.cluster(3);
         FedcatClient client = testbed.client(cluster);
-        long version = client.submit(Commit.of("ana", Events.definition(Events.NAME, 1))).join().orThrow().version();
+        long version = client.submit(Commit.of("ana", Events.definition(Events.NAME, 1)))
+                .join()
+                .orThrow()
+                .version();
         Path file = Files.write(directory.resolve("backup"), new byte[1 << 20]);
 
         for (int down = 0; down < 3; down++) {
@@ -48,7 +44,8 @@ class BackupDownloadIT {
 
         Path full = Path.of("/dev/full");
         if (Files.exists(full)) {
-            assertThatThrownBy(() -> client.cluster().backup(full).join()).hasCauseInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> client.cluster().backup(full).join())
+                    .hasCauseInstanceOf(UncheckedIOException.class);
         }
     }
 }

@@ -359,7 +359,12 @@ public final class Tables {
     public static int check(FrameReader in) throws IOException {
         ByteReader head = in.item();
         Tables none = new Tables(
-                new CatalogId(head.number()), LiveTables.NONE, Tombstones.NONE, Departures.NONE, head.number(), TableCharges.NONE);
+                new CatalogId(head.number()),
+                LiveTables.NONE,
+                Tombstones.NONE,
+                Departures.NONE,
+                head.number(),
+                TableCharges.NONE);
         int count = in.item().upTo(Integer.MAX_VALUE);
         TableName last = null;
         for (int i = 0; i < count; i++) {

@@ -1,18 +1,17 @@
 package io.fedcat.cli.backup;
 
-import java.util.function.Consumer;
-import io.fedcat.server.storage.DataDirectory;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.Backup;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.server.backup.BackupDraft;
+import io.fedcat.server.storage.DataDirectory;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /** A backup on the local disk. */
 final class BackupFile {

@@ -1,6 +1,5 @@
 package io.fedcat.client.transport;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.request.Submission;
@@ -11,6 +10,7 @@ import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ public record Call(
             Supplier<String> uri,
             boolean walksHistory,
             @Nullable Buffer body,
-            @Nullable Consumer<byte[]> sink) implements Message {
+            @Nullable Consumer<byte[]> sink)
+            implements Message {
         Http(HttpMethod method, Supplier<String> uri, boolean walksHistory, @Nullable Buffer body) {
             this(method, uri, walksHistory, body, null);
         }

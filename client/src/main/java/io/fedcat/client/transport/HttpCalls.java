@@ -1,7 +1,5 @@
 package io.fedcat.client.transport;
 
-import java.util.function.Consumer;
-import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.Headers;
@@ -12,6 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.RequestOptions;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.fedcat.client.transport;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fedcat.model.error.ErrorCode;
@@ -14,6 +12,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each call once to an {@link InProcessNode}. Whatever takes a catalog's URL reaches such a node at {@code memory://NAME}. */
 public final class InProcessTransport implements Transport {
@@ -82,10 +82,10 @@ public final class InProcessTransport implements Transport {
     private CompletableFuture<Reply> send(Call call) {
         if (call.message() instanceof Call.Http http) {
             return node.http(
-                    http.method().name(),
-                    http.uri().get(),
-                    http.body() == null ? new byte[0] : http.body().getBytes())
- .thenApply(reply -> passBody(reply, http.sink()));
+                            http.method().name(),
+                            http.uri().get(),
+                            http.body() == null ? new byte[0] : http.body().getBytes())
+                    .thenApply(reply -> passBody(reply, http.sink()));
         }
         byte[] body = ((Call.Streamed) call.message()).body();
         return call.isWrite() ? node.submit(body) : node.cut(body);

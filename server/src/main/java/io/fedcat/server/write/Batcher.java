@@ -1,6 +1,5 @@
 package io.fedcat.server.write;
 
-import java.util.function.LongUnaryOperator;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +99,8 @@ final class Batcher {
             Log log,
             ObjLongConsumer<Request<?>> onQueued,
             LongSupplier syncMs,
- LongUnaryOperator gapNanos) {
- this.gapNanos = gapNanos;
+            LongUnaryOperator gapNanos) {
+        this.gapNanos = gapNanos;
         this.leading = leading;
         this.log = log;
         this.onQueued = onQueued;

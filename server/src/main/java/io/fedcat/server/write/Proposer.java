@@ -1,6 +1,5 @@
 package io.fedcat.server.write;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -28,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** The leader's way into the log. It stamps each command with the catalog clock, and ticks so that the clock moves. */
@@ -65,7 +65,7 @@ public final class Proposer {
             FormatLevel foundingLevel,
             Supplier<Capacity> capacity,
             LongSupplier syncMs,
- LongUnaryOperator gapNanos) {
+            LongUnaryOperator gapNanos) {
         this.retentionMs = config.retentionMs();
         this.segmentBytes = Math.min(MAX_SEGMENT_BYTES, HISTORY_BYTES_PER_COMMIT * config.snapshotEvery());
         this.capacity = capacity;

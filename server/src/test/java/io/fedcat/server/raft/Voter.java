@@ -138,7 +138,7 @@ final class Voter {
 
     /** The way in for clients' requests. */
     Forwarder forwarder() {
-        Proposer proposer = new Proposer(config, raft, FormatLevel.OLDEST, () -> Capacity.UNLIMITED, () -> 0);
+        Proposer proposer = new Proposer(config, raft, FormatLevel.OLDEST, () -> Capacity.UNLIMITED, () -> 0, now -> 0);
         LevelSupport levels = new LevelSupport(config.member(), peers, () -> disk.voters().stream());
         LeaderServices leaderServices = new LeaderServices(
                 proposer,

@@ -125,7 +125,7 @@ class ReadBarrierTest {
     void aLeaderServesWhatItHasRevealedHoweverLongItsLaterEntriesWait() throws InterruptedException {
         machine.lead(1, List.of());
         apply(1);
-        machine.revealOnlyWhenTold((leadership, index) -> {});
+        machine.revealOnlyWhenTold((leadership, index, commands) -> {});
         apply(2);
         Thread.sleep(350); // With no readers, the barrier then forgets the first entry.
         apply(3);

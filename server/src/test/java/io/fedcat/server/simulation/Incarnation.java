@@ -1,13 +1,13 @@
 package io.fedcat.server.simulation;
 
-import io.fedcat.server.audit.Backlogs;
-import io.fedcat.server.audit.Succession;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Backlogs;
 import io.fedcat.server.audit.Corroboration;
+import io.fedcat.server.audit.Succession;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.read.Confirmation;
@@ -88,12 +88,13 @@ final class Incarnation implements Network {
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         readIndex = new ReadIndexProtocol(self, this, gate, disk, machine);
-        corroboration = new Corroboration(self, this, machine, new Succession(gate, disk, machine, readIndex), (leader, committed) -> {
-            raft.learnCommit(committed);
-            if (!slow) {
-                raft.apply();
-            }
-        });
+        corroboration = new Corroboration(
+                self, this, machine, new Succession(gate, disk, machine, readIndex), (leader, committed) -> {
+                    raft.learnCommit(committed);
+                    if (!slow) {
+                        raft.apply();
+                    }
+                });
         auditor = new Auditor(self, this, machine, corroboration, new Backlogs(() -> 0), disk::voters, 0);
         recovery = new Recovery(config, this, gate, disk, readIndex);
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());

@@ -1,6 +1,5 @@
 package io.fedcat.server.write;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
@@ -136,7 +136,7 @@ class BatcherTest {
                 },
                 (request, bytes) -> counted.add(bytes),
                 () -> syncMs,
- now -> gapNanos);
+                now -> gapNanos);
     }
 
     private static void submitHeavy(Batcher batcher, int count) {
