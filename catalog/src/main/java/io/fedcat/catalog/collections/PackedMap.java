@@ -30,12 +30,12 @@ public final class PackedMap {
     }
 
     public static PackedMap empty() {
-        return indexed(new byte[0], 0, 0);
+        return new PackedMap(new byte[0], 0, 0, new Index());
     }
 
     public static PackedMap read(ByteReader in) {
         byte[] bytes = in.bytes();
-        return indexed(bytes, bytes.length, in.upTo(bytes.length));
+        return new PackedMap(bytes, bytes.length, in.upTo(bytes.length), new Index());
     }
 
     public void write(ByteWriter out) {
@@ -51,17 +51,15 @@ public final class PackedMap {
     }
 
     public byte @Nullable [] get(byte[] key) {
+        int hash = Index.hashOf(key, 0, key.length);
         synchronized (index) {
-            for (int slot = index.home(key, 0, key.length);
-                    index.offsets[slot] != Index.FREE;
-                    slot = index.after(slot)) {
+            long[] slots = indexed().slots;
+            for (int slot = index.home(hash); slots[slot] != Index.FREE; slot = index.after(slot)) {
+                int offset = Index.offsetIn(slots[slot]);
                 // A later value may have added entries.
-                if (index.offsets[slot] < length) {
-                    ByteReader entry = new ByteReader(bytes, index.offsets[slot], length);
-                    int keyLength = entry.upTo(length);
-                    int start = length - entry.remaining();
-                    if (Arrays.equals(bytes, start, start + keyLength, key, 0, key.length)) {
-                        entry.skip(keyLength);
+                if (Index.hashIn(slots[slot]) == hash && offset < length) {
+                    ByteReader entry = new ByteReader(bytes, offset, length);
+                    if (Arrays.equals(entry.bytes(), key)) {
                         return entry.bytes();
                     }
                 }
@@ -70,29 +68,40 @@ public final class PackedMap {
         }
     }
 
-    public List<byte[]> keys() {
-        List<byte[]> keys = new ArrayList<>(count);
+    /** Is given a key as a stretch of an array, which it must not change. */
+    public interface KeyHash {
+        int of(byte[] bytes, int from, int to);
+    }
+
+    /** In the order in which the keys were added. */
+    public int[] hashesOfKeys(KeyHash hash) {
+        int[] hashes = new int[count];
         ByteReader in = new ByteReader(bytes, 0, length);
         for (int i = 0; i < count; i++) {
-            keys.add(in.bytes());
-            in.bytes();
+            hashes[i] = hashOfNext(in, hash);
         }
-        return keys;
+        return hashes;
+    }
+
+    private int hashOfNext(ByteReader in, KeyHash hash) {
+        int keyLength = in.upTo(in.remaining());
+        in.skip(keyLength);
+        int keyEnd = length - in.remaining();
+        in.skipText();
+        return hash.of(bytes, keyEnd - keyLength, keyEnd);
     }
 
     /** @param key one that is not in the map */
     public PackedMap plus(byte[] key, ByteWriter value) {
         synchronized (index) {
-            boolean newest = index.count == count;
+            boolean newest = indexed().count == count;
             int most = length + key.length + value.size() + 2 * LONGEST_LENGTH;
             byte[] grown = newest && most <= bytes.length ? bytes : Arrays.copyOf(bytes, most + most / 2);
             int end = append(grown, append(grown, length, key, key.length), value.array(), value.size());
             if (newest) {
-                index.add(index.home(key, 0, key.length), length);
+                index.add(Index.hashOf(key, 0, key.length), length);
             }
-            return newest && !index.isFull()
-                    ? new PackedMap(grown, end, count + 1, index)
-                    : indexed(grown, end, count + 1);
+            return new PackedMap(grown, end, count + 1, newest ? index : new Index());
         }
     }
 
@@ -108,23 +117,22 @@ public final class PackedMap {
         return at + length;
     }
 
-    private static PackedMap indexed(byte[] bytes, int length, int count) {
-        Index index = new Index(count);
-        ByteReader in = new ByteReader(bytes, 0, length);
-        for (int i = 0; i < count; i++) {
-            int offset = length - in.remaining();
-            int keyLength = in.upTo(in.remaining());
-            in.skip(keyLength);
-            int keyEnd = length - in.remaining();
-            index.add(index.home(bytes, keyEnd - keyLength, keyEnd), offset);
-            in.skipText();
+    /** Most of the maps that a snapshot holds are never asked for a key, so an index is built only then. */
+    private Index indexed() {
+        if (index.count < count) {
+            ByteReader in = new ByteReader(bytes, 0, length);
+            for (int i = 0; i < count; i++) {
+                int offset = length - in.remaining();
+                index.add(hashOfNext(in, Index::hashOf), offset);
+            }
         }
-        return new PackedMap(bytes, length, count, index);
+        return index;
     }
 
-    /** Where each entry starts, by the hash of its key. */
+    /** Where each entry starts, by the hash of its key. A slot has both, so that no other entry need be read. */
     private static final class Index {
-        private static final int FREE = -1;
+        private static final long FREE = 0;
+        private static final long[] NO_ENTRIES = {FREE};
 
         /**
          * Clients choose the keys, and could otherwise choose thousands with neighbouring homes, so that every look-up passes
@@ -132,37 +140,52 @@ public final class PackedMap {
          */
         private static final long SECRET = new SecureRandom().nextLong();
 
-        private final int[] offsets;
+        private long[] slots = NO_ENTRIES;
         private int count;
 
-        Index(int expected) {
-            offsets = new int[Integer.highestOneBit(8 * expected + 8)];
-            Arrays.fill(offsets, FREE);
+        void add(int hash, int offset) {
+            if (3 * ++count > 2 * slots.length) {
+                long[] old = slots;
+                slots = new long[2 * old.length];
+                for (long entry : old) {
+                    if (entry != FREE) {
+                        put(entry);
+                    }
+                }
+            }
+            put((long) hash << Integer.SIZE | (offset + 1L));
         }
 
-        boolean isFull() {
-            return 2 * count >= offsets.length;
-        }
-
-        void add(int home, int offset) {
-            int slot = home;
-            while (offsets[slot] != FREE) {
+        private void put(long entry) {
+            int slot = home(hashIn(entry));
+            while (slots[slot] != FREE) {
                 slot = after(slot);
             }
-            offsets[slot] = offset;
-            count++;
+            slots[slot] = entry;
         }
 
-        int home(byte[] key, int from, int to) {
+        static int hashIn(long entry) {
+            return (int) (entry >> Integer.SIZE);
+        }
+
+        static int offsetIn(long entry) {
+            return (int) entry - 1;
+        }
+
+        static int hashOf(byte[] key, int from, int to) {
             long hash = SECRET + to - from;
             for (int i = from; i < to; i++) {
                 hash = Long.rotateLeft((hash ^ key[i]) * 0x9E3779B97F4A7C15L, 29);
             }
-            return (int) hash & (offsets.length - 1);
+            return (int) hash;
+        }
+
+        int home(int hash) {
+            return hash & (slots.length - 1);
         }
 
         int after(int slot) {
-            return (slot + 1) & (offsets.length - 1);
+            return (slot + 1) & (slots.length - 1);
         }
     }
 }

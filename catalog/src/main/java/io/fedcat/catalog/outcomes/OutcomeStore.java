@@ -1,5 +1,6 @@
 package io.fedcat.catalog.outcomes;
 
+import java.util.Arrays;
 import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -143,18 +144,19 @@ final class OutcomeStore {
 
     /** Of the ids that {@link #forgetOldest} forgets. */
     IntStream hashesOfOldest() {
-        return oldest().keys().stream().mapToInt(OutcomeStore::hash);
+        return Arrays.stream(oldest().hashesOfKeys(OutcomeStore::hash));
     }
 
     static int hashOf(RequestId id) {
-        return hash(key(id));
+        byte[] key = key(id);
+        return hash(key, 0, key.length);
     }
 
     /** It is part of the replicated state, so it must never change. */
-    private static int hash(byte[] key) {
-        long hash = key.length;
-        for (byte each : key) {
-            hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
+    private static int hash(byte[] key, int from, int to) {
+        long hash = to - from;
+        for (int i = from; i < to; i++) {
+            hash = Long.rotateLeft((hash ^ key[i]) * 0x9E3779B97F4A7C15L, 29);
         }
         return Long.hashCode(hash);
     }
