@@ -62,6 +62,9 @@ final class HedgedCall {
     /** Whether the last attempt found nobody listening, and so has cost no node anything. */
     private boolean foundNobody;
 
+    /** The writes then stay with it. Through another node they would meet the same queue, and cost its leader three times as much. */
+    private boolean firstWasFull;
+
     private @Nullable NodeConnections first;
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
@@ -224,7 +227,7 @@ final class HedgedCall {
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
             budget.answered();
-            nodes.answered(node, node.equals(first), call, reply, tookNanos);
+            nodes.answered(node, node.equals(first) || (call.isWrite() && firstWasFull), call, reply, tookNanos);
             // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
             // queues.
             if (failures == refusals) {
@@ -244,6 +247,7 @@ final class HedgedCall {
         failures++;
         if (problem.code() == ErrorCode.OVERLOADED) {
             node.overloaded(call);
+            firstWasFull |= node.equals(first) && failure == null;
         } else {
             nodes.nodeFailed();
         }
