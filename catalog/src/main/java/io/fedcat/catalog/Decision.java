@@ -148,7 +148,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
 
     private static Decision acquire(State state, AcquireClaim request, @Nullable String principal) {
         state.restores().requireNotQuarantined(request.table());
-        Table table = state.tables().get(request.table()).table();
+        Table table = state.tables().getTable(request.table());
         Source source = table.source(request.source());
         if (request.kind() == ClaimKind.EDIT) {
             table.requireEditStore(source);

@@ -131,7 +131,7 @@ final class ColumnEditor {
     }
 
     private @Nullable Column named(String name) {
-        return byId.find(key(name), Columns.perhapsNamed(before, name)).orElse(null);
+        return byId.find(key(name), () -> Columns.perhapsNamed(before, name)).orElse(null);
     }
 
     /** The form in which names are compared. */

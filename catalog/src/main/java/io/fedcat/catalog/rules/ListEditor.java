@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import java.util.function.Supplier;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.codec.Packing;
 import java.util.ArrayList;
@@ -49,21 +50,24 @@ final class ListEditor<T> {
     }
 
     /** @param candidates items of the old list, which include any that has the key */
-    Optional<T> find(String key, Stream<T> candidates) {
-        return Optional.ofNullable(editedByKey.get(key))
-                .or(() -> candidates
+    Optional<T> find(String key, Supplier<Stream<T>> candidates) {
+        T edited = editedByKey.get(key);
+        return edited != null || base.isEmpty() ? Optional.ofNullable(edited) : candidates.get()
                         .filter(item -> keyOf.apply(item).equals(key) && !edits.containsKey(idOf.applyAsInt(item)))
-                        .findFirst());
+                        .findFirst();
     }
 
     void put(T item) {
-        remove(idOf.applyAsInt(item));
-        edits.put(idOf.applyAsInt(item), Optional.of(item));
+        replace(idOf.applyAsInt(item), Optional.of(item));
         editedByKey.put(keyOf.apply(item), item);
     }
 
     void remove(int id) {
-        Optional<T> earlier = edits.put(id, Optional.empty());
+        replace(id, Optional.empty());
+    }
+
+    private void replace(int id, Optional<T> item) {
+        Optional<T> earlier = edits.put(id, item);
         if (earlier != null) {
             earlier.map(keyOf).ifPresent(editedByKey::remove);
         }

@@ -136,27 +136,22 @@ public record LogIntake(
     }
 
     long estimatedBytes() {
-        long keys = formerKeys.values().stream()
-                .mapToLong(key -> KEY_BYTES + Shares.bytesOf(key))
-                .sum();
-        long logs = detached.stream()
-                .mapToLong(log -> DETACHED_LOG_BYTES
-                        + Shares.bytesOf(log.source)
-                        + Shares.bytesOf(log.location)
-                        + (log.identity == null ? 0 : Shares.bytesOf(log.identity)))
-                .sum();
-        long formers = detached.stream()
-                .mapToLong(log -> log.former == null ? 0 : log.former.estimatedBytes())
-                .sum();
-        return keys
-                + formers
-                + logs
-                + Long.BYTES
-                        * Stream.concat(
-                                        firstPositions.values().stream(),
-                                        detached.stream().map(DetachedLog::takenBelow))
-                                .mapToLong(LaneVector::size)
-                                .sum();
+        long bytes = 0;
+        for (String key : formerKeys.values()) {
+            bytes += KEY_BYTES + Shares.bytesOf(key);
+        }
+        for (DetachedLog log : detached) {
+            bytes += DETACHED_LOG_BYTES
+                    + Shares.bytesOf(log.source)
+                    + Shares.bytesOf(log.location)
+                    + (log.identity == null ? 0 : Shares.bytesOf(log.identity))
+                    + (log.former == null ? 0 : log.former.estimatedBytes())
+                    + (long) Long.BYTES * log.takenBelow.size();
+        }
+        for (LaneVector first : firstPositions.values()) {
+            bytes += (long) Long.BYTES * first.size();
+        }
+        return bytes;
     }
 
     void write(ByteWriter out) {

@@ -161,6 +161,11 @@ public final class Tables {
         return live.get(name).unpacked();
     }
 
+    /** Likewise, without what only the rules need. */
+    public Table getTable(TableName name) {
+        return live.get(name).table();
+    }
+
     public static CatalogException unknown(TableName name) {
         return ErrorCode.UNKNOWN_TABLE.exception("expected the name of a table; found %s", name);
     }
