@@ -202,7 +202,7 @@ public final class RaftNode {
     /**
      * Likewise, for an entry of clients' requests, which this node has parsed already.
      *
-     * @param onApplied runs on the apply thread. The results come later, once the entry is revealed
+     * @param onApplied runs once the entry is applied. The results come later, once the entry is revealed
      */
     public CompletableFuture<List<Result>> propose(
             Leadership leadership, byte[] entry, List<Submission> parsed, Runnable onApplied) {

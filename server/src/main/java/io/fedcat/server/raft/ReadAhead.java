@@ -25,6 +25,9 @@ final class ReadAhead {
     /** A voter that keeps up is never so far behind, and so spends nothing on this. */
     private static final int LEAST_BACKLOG = 64;
 
+    /** But one that gets full entries needs the help in order to keep up. */
+    private static final int LEAST_BACKLOG_BYTES = 32 << 10;
+
     /** Parsed, they take about ten times as much. */
     private static final long MOST_BYTES =
             Math.min(1 << 20, Runtime.getRuntime().maxMemory() / 1024);
@@ -47,7 +50,7 @@ final class ReadAhead {
     }
 
     /** The requests of the entry that the apply thread has come to, or none if they are not ready. */
-    List<Submission> take(long index, long lastIndex) {
+    List<Submission> take(long index, int entryBytes, long lastIndex) {
         applying = index;
         Parsed parsed = null;
         if (!ready.isEmpty()) {
@@ -56,12 +59,16 @@ final class ReadAhead {
         }
         SegmentLog open = log;
         if (open != null
-                && lastIndex - index > LEAST_BACKLOG
+                && isBehind(lastIndex - index, entryBytes)
                 && waitingBytes() < MOST_BYTES / 2
                 && reading.compareAndSet(false, true)) {
             thread.execute(() -> fill(open));
         }
         return parsed == null ? List.of() : parsed.requests;
+    }
+
+    private static boolean isBehind(long entries, int entryBytes) {
+        return entries > LEAST_BACKLOG || (entries - 1) * entryBytes > LEAST_BACKLOG_BYTES;
     }
 
     private long waitingBytes() {

@@ -43,6 +43,9 @@ import java.util.concurrent.Executors;
 /** Feeds the {@link ReplicatedCatalog} with the library's events, all on its apply thread. Any failure here stops the node. */
 final class StateMachineDriver extends StateMachineAdapter {
 
+    /** After such an entry the next is likely to be large too, and this thread has no time to put it together. */
+    private static final int COMMANDS_OF_BUSY_ENTRY = 32;
+
     private final ReplicatedCatalog machine;
     private final SkipList skipList;
     private final HistoryFiles history;
@@ -127,7 +130,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             commands = Entries.decode(
                     entry.getData(),
                     own == null
-                            ? readAhead.take(entry.getIndex(), disk.position().index())
+                            ? readAhead.take(entry.getIndex(), bytes, disk.position().index())
                             : own.parsed());
         }
         if (Entries.confirmsVoters(entry.getData())) {
@@ -137,7 +140,11 @@ final class StateMachineDriver extends StateMachineAdapter {
         schedule.applied(commands.size(), bytes, System.nanoTime() - beganNanos);
         if (own != null) {
             answerOnceRevealed(own, entry.getTerm(), results);
-            own.onApplied().run();
+            if (commands.size() < COMMANDS_OF_BUSY_ENTRY) {
+                own.onApplied().run();
+            } else {
+                resultsThread.execute(own.onApplied());
+            }
         }
     }
 

@@ -39,7 +39,7 @@ class ReadAheadTest {
             ahead.readFrom(log);
             int parsed = 0;
             for (long index = 1; index <= ENTRIES; index++) {
-                List<Submission> requests = ahead.take(index, ENTRIES);
+                List<Submission> requests = ahead.take(index, 0, ENTRIES);
                 if (!requests.isEmpty()) {
                     assertThat(requests).extracting(Submission::request).containsExactly(new ReleaseClaim(index));
                 }
