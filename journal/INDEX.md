@@ -46,6 +46,7 @@
 | [Witnesses left on former hosts](decisions/former-hosts.md) | 2027-01-05 | decided |  |
 | [Overload stops service, but harms no data](decisions/overload-stops-service-but-harms-no-data.md) | 2027-01-07 | decided |  |
 | [A log's fields say how to read them](decisions/a-logs-fields.md) | 2027-01-08 | decided |  |
+| [A new leader, and a follower that is behind](decisions/a-new-leader-and-a-slow-follower.md) | 2027-01-08 | in use |  |
 | [A replicated format level](decisions/a-replicated-format-level.md) | 2027-01-08 | in use |  |
 | [Applying a commit in a large catalog](decisions/cheaper-commits.md) | 2027-01-08 | in use |  |
 | [Flat claims and bounds, and a quiet catch-up](decisions/flat-claims-and-bounds.md) | 2027-01-08 | in use |  |
