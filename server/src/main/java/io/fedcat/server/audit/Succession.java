@@ -52,7 +52,7 @@ public final class Succession {
 
     /** This node has attested an entry, and found its leader's hash there. */
     void matched(Member leader, long index) {
-        machine.lastMatch().matched(index, leader, disk.view().voterSet());
+        machine.lastMatch().matched(index, leader, disk.voterSet());
     }
 
     /** The last entry that this voter may have attested before that term. It is empty unless that is known, and final. */
@@ -70,7 +70,7 @@ public final class Succession {
         }
         VoterSet voters = match.voters();
         boolean sameVoters = !voters.isJoint()
-                && voters.equals(disk.view().voterSet())
+                && voters.equals(disk.voterSet())
                 && Set.copyOf(voters.current()).equals(Set.copyOf(leadership.voters()))
                 && !machine.votersChangedSince(match.entry().index());
         if (sameVoters

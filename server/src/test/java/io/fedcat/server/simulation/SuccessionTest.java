@@ -16,7 +16,7 @@ class SuccessionTest extends Scene {
         cluster.corroborate();
         commit(west, all);
         compareHashes(west, all);
-        all.forEach(node -> cluster.exchange(CONFIRM, node, all));
+        cluster.wire.drain(message -> message.kind() == CONFIRM);
         pivot.process().slow = true;
         commit(west, all);
         compareHashes(west, all);
