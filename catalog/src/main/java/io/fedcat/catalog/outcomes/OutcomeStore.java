@@ -1,6 +1,5 @@
 package io.fedcat.catalog.outcomes;
 
-import java.util.Arrays;
 import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -12,6 +11,7 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -154,7 +154,7 @@ final class OutcomeStore {
 
     /** It is part of the replicated state, so it must never change. */
     private static int hash(byte[] key, int from, int to) {
-        long hash = to - from;
+        long hash = (long) to - from;
         for (int i = from; i < to; i++) {
             hash = Long.rotateLeft((hash ^ key[i]) * 0x9E3779B97F4A7C15L, 29);
         }

@@ -1,6 +1,5 @@
 package io.fedcat.catalog.rules;
 
-import java.util.function.Supplier;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.codec.Packing;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -52,7 +52,10 @@ final class ListEditor<T> {
     /** @param candidates items of the old list, which include any that has the key */
     Optional<T> find(String key, Supplier<Stream<T>> candidates) {
         T edited = editedByKey.get(key);
-        return edited != null || base.isEmpty() ? Optional.ofNullable(edited) : candidates.get()
+        return edited != null || base.isEmpty()
+                ? Optional.ofNullable(edited)
+                : candidates
+                        .get()
                         .filter(item -> keyOf.apply(item).equals(key) && !edits.containsKey(idOf.applyAsInt(item)))
                         .findFirst();
     }

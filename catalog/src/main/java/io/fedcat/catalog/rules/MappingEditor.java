@@ -187,7 +187,8 @@ final class MappingEditor {
 
     /** A fresh field must never have held values, so no other column may use it, before or after its own. */
     private void requireUsable(Column column, String name) {
-        if (source.kind() == SourceKind.LOG || name.equals(Source.freshField(source.kind(), source.fieldOffset(), column))) {
+        if (source.kind() == SourceKind.LOG
+                || name.equals(Source.freshField(source.kind(), source.fieldOffset(), column))) {
             return;
         }
         boolean files = source.kind() == SourceKind.FILES;

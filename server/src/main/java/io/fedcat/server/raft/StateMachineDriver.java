@@ -130,7 +130,8 @@ final class StateMachineDriver extends StateMachineAdapter {
             commands = Entries.decode(
                     entry.getData(),
                     own == null
-                            ? readAhead.take(entry.getIndex(), bytes, disk.position().index())
+                            ? readAhead.take(
+                                    entry.getIndex(), bytes, disk.position().index())
                             : own.parsed());
         }
         if (Entries.confirmsVoters(entry.getData())) {

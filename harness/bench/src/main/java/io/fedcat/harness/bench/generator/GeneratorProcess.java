@@ -22,8 +22,8 @@ public final class GeneratorProcess {
     private static final long GIB = 1L << 30;
 
     private static final int SECONDS_OF_GARBAGE = 10;
- private static final long GARBAGE_PER_COMMIT = 10_000;
- private static final long MOST_WITH_SHORT_REFERENCES = 31 * GIB;
+    private static final long GARBAGE_PER_COMMIT = 10_000;
+    private static final long MOST_WITH_SHORT_REFERENCES = 31 * GIB;
 
     /**
      * Left to itself, Shenandoah runs its first five cycles back to back, starts the later ones as late as it dares, and
@@ -127,7 +127,8 @@ public final class GeneratorProcess {
                 SECONDS_OF_GARBAGE + burstS * Math.max(0, readers.burst().factor() - 1);
         double garbage = usualSeconds * garbagePerCut * readers.cutsPerS();
         long forReaders = GIB + (long) (3 * live + Math.min(48 * GIB, garbage));
-        double commitsPerS = workload.tables().stream().mapToDouble(Group::commitsPerS).sum();
+        double commitsPerS =
+                workload.tables().stream().mapToDouble(Group::commitsPerS).sum();
         long withWriters = forReaders + (long) (SECONDS_OF_GARBAGE * GARBAGE_PER_COMMIT * commitsPerS);
         return Math.max(forReaders, Math.min(MOST_WITH_SHORT_REFERENCES, withWriters));
     }
