@@ -44,10 +44,10 @@ public record Budgets(
         for (int i = 0; i < tables.size(); i++) {
             TableName table = tables.get(i);
             long bytes = Math.max(1, entryBytes / tables.size());
-            counts = counts.plus(table.namespace(), bytes);
+            counts = counts.plusUntilTick(table.namespace(), bytes);
             written = written.plus(principal != null ? table.namespace() : HistoryWriters.ADMINS, bytes);
         }
-        Shares senders = principal == null ? excessOfPrincipals : excessOfPrincipals.plus(principal, entryBytes);
+        Shares senders = principal == null ? excessOfPrincipals : excessOfPrincipals.plusUntilTick(principal, entryBytes);
         return new Budgets(capacity, historyBytes + entryBytes, counts, senders, written);
     }
 

@@ -20,30 +20,23 @@ public final class Shares {
     public static final Shares NONE = new Shares(HashTrie.empty(), 0);
 
     private static final int LONGEST_CHAIN = 1024;
+    private static final int LONGEST_CHAIN_UNTIL_TICK = 1 << 17;
 
     private final long total;
-
-    /** The value without the latest charge, or null if this one began with its shares added up. */
-    private final @Nullable Shares earlier;
-
     private final HashTrie<String, Long> beforeChain;
-    private final String charged;
-    private final int chain;
+    private final Charges chain;
 
     /** Threads may race to set it, since each would find the same, and a trie's fields are final. */
     private @Nullable HashTrie<String, Long> addedUp;
 
     private Shares(HashTrie<String, Long> addedUp, long total) {
-        this(total, null, addedUp, "", 0);
+        this(total, addedUp, Charges.NONE);
         this.addedUp = addedUp;
     }
 
-    private Shares(
-            long total, @Nullable Shares earlier, HashTrie<String, Long> beforeChain, String charged, int chain) {
+    private Shares(long total, HashTrie<String, Long> beforeChain, Charges chain) {
         this.beforeChain = beforeChain;
         this.total = total;
-        this.earlier = earlier;
-        this.charged = charged;
         this.chain = chain;
     }
 
@@ -58,15 +51,21 @@ public final class Shares {
 
     /** @param bytes negative for a refund */
     public Shares plus(String namespace, long bytes) {
+        return plus(namespace, bytes, LONGEST_CHAIN);
+    }
+
+    /** Likewise, for counts that the next tick most likely drops unread. */
+    Shares plusUntilTick(String namespace, long bytes) {
+        return plus(namespace, bytes, LONGEST_CHAIN_UNTIL_TICK);
+    }
+
+    private Shares plus(String namespace, long bytes, int longestChain) {
         if (bytes == 0) {
             return this;
         }
-        if (earlier != null && (addedUp != null || chain == LONGEST_CHAIN)) {
-            return new Shares(addedUp(), total).plus(namespace, bytes);
-        }
-        return earlier != null && charged.equals(namespace)
-                ? new Shares(total + bytes, earlier, beforeChain, charged, chain)
-                : new Shares(total + bytes, this, beforeChain, namespace, chain + 1);
+        return addedUp != null || chain.count() >= longestChain
+                ? new Shares(total + bytes, addedUp(), Charges.NONE.plus(namespace, bytes))
+                : new Shares(total + bytes, beforeChain, chain.plus(namespace, bytes));
     }
 
     public Use useBy(String namespace) {
@@ -99,10 +98,10 @@ public final class Shares {
             return known;
         }
         HashTrie.Editor<String, Long> shares = beforeChain.edit();
-        for (Shares each = this; each.earlier != null; each = each.earlier) {
-            long sum = Objects.requireNonNullElse(shares.get(each.charged), 0L) + each.total - each.earlier.total;
-            shares.set(each.charged, sum == 0 ? null : sum);
-        }
+        chain.forEach((owner, bytes) -> {
+            long sum = Objects.requireNonNullElse(shares.get(owner), 0L) + bytes;
+            shares.set(owner, sum == 0 ? null : sum);
+        });
         known = shares.build();
         addedUp = known;
         return known;
