@@ -1,5 +1,7 @@
 package io.fedcat.catalog;
 
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Fenced;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
@@ -30,12 +32,17 @@ final class Prefetch {
         long[] tokens = new long[commands.size()];
         int count = 0;
         for (Command command : commands) {
-            if (command instanceof Command.Submit submit
-                    && submit.request() instanceof Commit commit
-                    && commit.changes().get(0) instanceof Fenced fenced) {
-                (fenced instanceof Publish ? published : others)
-                        .add(commit.changes().get(0).table());
-                tokens[count++] = fenced.token();
+            if (!(command instanceof Command.Submit submit && submit.request() instanceof Commit commit)) {
+                continue;
+            }
+            // Not by the interface that they share. Threads that test one class for two interfaces slow each other.
+            Change first = commit.changes().get(0);
+            if (first instanceof Publish publish) {
+                published.add(publish.table());
+                tokens[count++] = publish.token();
+            } else if (first instanceof HandOff handOff) {
+                others.add(handOff.table());
+                tokens[count++] = handOff.token();
             }
         }
         return ofClaims(state.claims().liveAmong(tokens, count))

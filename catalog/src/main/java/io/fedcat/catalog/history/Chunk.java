@@ -18,14 +18,17 @@ final class Chunk {
         this.offsets = offsets;
     }
 
-    static Chunk of(List<byte[]> entries, int totalBytes) {
-        ByteBuffer bytes = ByteBuffer.allocate(totalBytes);
-        int[] offsets = new int[entries.size()];
-        for (int i = 0; i < entries.size(); i++) {
-            offsets[i] = bytes.position();
-            bytes.put(entries.get(i));
+    static Chunk of(Iterable<byte[]> newestFirst, int count, int totalBytes) {
+        byte[] bytes = new byte[totalBytes];
+        int[] offsets = new int[count];
+        int index = count;
+        int offset = totalBytes;
+        for (byte[] entry : newestFirst) {
+            offset -= entry.length;
+            offsets[--index] = offset;
+            System.arraycopy(entry, 0, bytes, offset, entry.length);
         }
-        return new Chunk(bytes.array(), offsets);
+        return new Chunk(bytes, offsets);
     }
 
     int size() {

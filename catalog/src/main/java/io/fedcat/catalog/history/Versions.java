@@ -207,7 +207,7 @@ public final class Versions {
                 ? this
                 : new Versions(
                         sealed,
-                        chunks.plus(last, Chunk.of(oldestLooseFirst(), looseBytes)),
+                        chunks.plus(last, Chunk.of(loose, loose.size(), looseBytes)),
                         ConsPStack.empty(),
                         0,
                         last,

@@ -65,7 +65,7 @@ public final class Committer {
             PublishedTable table = tables.findToPublish(publish.table(), publish.source(), version);
             Source log = table == null ? null : table.log();
             if (table != null && log != null && !Publishes.recordsIdentity(log, publish)) {
-                LaneBounds bounds = Publishes.toLog(claims, log, publish);
+                LaneBounds bounds = Publishes.toLog(claims, table.name(), log, publish);
                 Note note = new Note.Published(publish.token(), Note.Stretch.of(log.name(), publish.ranges()));
                 return new Result(
                         tables.published(table.with(bounds, version)),

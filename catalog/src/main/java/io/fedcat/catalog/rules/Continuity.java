@@ -13,17 +13,16 @@ final class Continuity {
 
     /** Checks that the ranges run forward, each in a lane of its own. */
     static void requireWellFormed(Source source, List<LaneRange> ranges) {
-        BitSet seen = rise(ranges) ? null : new BitSet();
-        for (int i = 0; i < ranges.size(); i++) {
-            LaneRange range = ranges.get(i);
+        if (areUsual(ranges, source.lanes().count())) {
+            return;
+        }
+        BitSet seen = new BitSet();
+        for (LaneRange range : ranges) {
             requireLane(source, range.lane());
             if (range.to() < range.from()) {
                 throw ErrorCode.BACKWARD_RANGE.exception(
                         "expected a range that runs forward in lane %d of '%s'; found %d to %d",
                         range.lane(), source.name(), range.from(), range.to());
-            }
-            if (seen == null) {
-                continue;
             }
             if (seen.get(range.lane())) {
                 throw ErrorCode.OVERLAPPING_RANGES.exception(
@@ -33,14 +32,16 @@ final class Continuity {
         }
     }
 
-    /** They nearly always do, and then no lane can be there twice. */
-    private static boolean rise(List<LaneRange> ranges) {
-        for (int i = 1; i < ranges.size(); i++) {
-            if (ranges.get(i).lane() <= ranges.get(i - 1).lane()) {
-                return false;
-            }
+    /** Their lanes nearly always rise, and then none can be there twice. */
+    private static boolean areUsual(List<LaneRange> ranges, int lanes) {
+        int last = -1;
+        boolean usual = true;
+        for (int i = 0, count = ranges.size(); i < count; i++) {
+            LaneRange range = ranges.get(i);
+            usual &= range.lane() > last && range.to() >= range.from();
+            last = range.lane();
         }
-        return true;
+        return usual && last < lanes;
     }
 
     static void requireLane(Source source, int lane) {

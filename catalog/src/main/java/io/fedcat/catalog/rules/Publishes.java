@@ -36,8 +36,8 @@ final class Publishes {
     }
 
     /** The bounds that a publish gives a log, if it does not record its identity. That concerns nothing else of the table. */
-    static LaneBounds toLog(Claims claims, Source log, Publish publish) {
-        LaneBounds bounds = extended(claims, publish.table(), log, publish.token(), publish.ranges());
+    static LaneBounds toLog(Claims claims, TableName table, Source log, Publish publish) {
+        LaneBounds bounds = extended(claims, table, log, publish.token(), publish.ranges());
         return publish.identity() != null || bounds.revision().size() > 0
                 ? identified(log.with(bounds), publish)
                 : bounds;

@@ -185,6 +185,10 @@ public final class PublishedTable implements KeptTable, PackedCut {
         return base.schemaId();
     }
 
+    LaneVector start() {
+        return start;
+    }
+
     LaneVector end() {
         return end;
     }

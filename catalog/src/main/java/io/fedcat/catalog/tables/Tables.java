@@ -98,7 +98,7 @@ public final class Tables {
         long sum = 0;
         for (int i = 0; i < found.size(); i++) {
             if (found.get(i) instanceof PublishedTable table) {
-                sum += table.end().size();
+                sum += table.start().size() + table.end().size();
             } else if (found.get(i) instanceof TableState state) {
                 whole.accept(state.name());
             }

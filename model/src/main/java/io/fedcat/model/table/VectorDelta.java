@@ -15,9 +15,10 @@ public final class VectorDelta {
 
     private VectorDelta() {}
 
+    @SuppressWarnings("ReferenceEquality") // It spares reading the lanes.
     public static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
-        int lane = target.nextDifference(base, 0);
+        int lane = base == target ? target.size() : target.nextDifference(base, 0);
         if (lane == target.size()) {
             out.number(0);
             return;
