@@ -40,6 +40,9 @@ final class HedgedCall {
     /** A cut outwaits a lasting overload only while it has more time left than this, which is a whole default timeout. */
     private static final long GIVE_UP_WITHIN_MS = 5000;
 
+    /** A full queue is mostly the leader's, which every other node would lead to as well. */
+    private static final int TRIES_AT_A_FULL_NODE = 8;
+
     private static final Call SIGN_OF_LIFE = Call.read(new Query("/v1/clock"));
 
     private final Loop loop;
@@ -63,7 +66,7 @@ final class HedgedCall {
     private boolean foundNobody;
 
     /** The writes then stay with it. Through another node they would meet the same queue, and cost its leader three times as much. */
-    private boolean firstWasFull;
+    private int timesFirstWasFull;
 
     private @Nullable NodeConnections first;
     private @Nullable NodeConnections last;
@@ -131,7 +134,7 @@ final class HedgedCall {
             gate.holdBack(this);
             return;
         }
-        NodeConnections node = nodes.next(call, last, asked);
+        NodeConnections node = triesFirstAgain() ? first : nodes.next(call, last, asked);
         long earlyMs = node == null || first == null ? 0 : msUntilNextAttempt();
         advanceAfter(earlyMs > 0 ? earlyMs : patienceMs);
         if (node != null && earlyMs <= 0) {
@@ -147,6 +150,10 @@ final class HedgedCall {
             copiesNotForbidden++;
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
+    }
+
+    private boolean triesFirstAgain() {
+        return call.isWrite() && attempts > 0 && attempts == timesFirstWasFull && attempts < TRIES_AT_A_FULL_NODE;
     }
 
     /** If each node were given all of it, a few that are silent or refuse slowly would use up the timeout too. */
@@ -227,7 +234,7 @@ final class HedgedCall {
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
             budget.answered();
-            nodes.answered(node, node.equals(first) || (call.isWrite() && firstWasFull), call, reply, tookNanos);
+            nodes.answered(node, node.equals(first) || (call.isWrite() && timesFirstWasFull > 0), call, reply, tookNanos);
             // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
             // queues.
             if (failures == refusals) {
@@ -247,7 +254,7 @@ final class HedgedCall {
         failures++;
         if (problem.code() == ErrorCode.OVERLOADED) {
             node.overloaded(call);
-            firstWasFull |= node.equals(first) && failure == null;
+            timesFirstWasFull += node.equals(first) && failure == null ? 1 : 0;
         } else {
             nodes.nodeFailed();
         }
@@ -263,6 +270,8 @@ final class HedgedCall {
             giveUp();
         } else if (refused) {
             backOff(problem, failure == null && call.isCut() ? REFUSALS_ON_STREAMS : REFUSALS_OF_CONNECTIONS);
+        } else if (triesFirstAgain()) {
+            advanceAfter(ThreadLocalRandom.current().nextLong(FIRST_PAUSE_MS, LONGEST_PAUSE_MS));
         } else if (failures < nodes.count()) {
             advance();
         } else {
