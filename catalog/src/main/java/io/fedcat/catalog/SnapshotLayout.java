@@ -38,6 +38,9 @@ public final class SnapshotLayout {
 
     static final Heading HEADING = new Heading("fedcat catalog snapshot with parts, format ");
 
+    /** Checking all of a large catalog's busy tables took a quarter of its load. */
+    private static final int MOST_CHECKED_TABLES = 1000;
+
     private final FormatLevel level;
     private final long lastNumber;
     private final TableParts tables;
@@ -92,8 +95,8 @@ public final class SnapshotLayout {
     }
 
     /**
-     * Reads a snapshot of either kind, and leaves the main stream open. In one with parts, packed tables and their claims are checked by
-     * checksums alone.
+     * Reads a snapshot of either kind, and leaves the main stream open. In one with parts, packed tables, all but a thousand of the
+     * others, and their claims are checked by checksums alone.
      *
      * @param runner runs all the tasks in any order before it returns, and throws what any of them throws
      * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
@@ -126,7 +129,7 @@ public final class SnapshotLayout {
                 .with(tables.result().tables())
                 .with(rest.claims.claims())
                 .with(rest.outcomes.outcomes());
-        List<TableName> unpacked = state.tables().unpackedNames();
+        List<TableName> unpacked = state.tables().unpackedNames().stream().limit(MOST_CHECKED_TABLES).toList();
         List<Claim> claims = unpacked.stream()
                 .flatMap(name -> state.claims().on(name).stream())
                 .toList();

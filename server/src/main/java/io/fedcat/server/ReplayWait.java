@@ -18,7 +18,7 @@ final class ReplayWait {
     private static final long IN_ALL_NANOS = MILLISECONDS.toNanos(2000);
 
     /** A large catalog's snapshot is older, and takes longer to load, so more entries follow it. */
-    private static final long PER_TABLE_NANOS = 20_000;
+    private static final long PER_TABLE_NANOS = 40_000;
 
     private static final long LONGEST_NANOS = MILLISECONDS.toNanos(10_000);
 
