@@ -2,7 +2,6 @@ package io.fedcat.catalog;
 
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.HandOff;
-import io.fedcat.model.change.Fenced;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Commit;

@@ -129,7 +129,9 @@ public final class SnapshotLayout {
                 .with(tables.result().tables())
                 .with(rest.claims.claims())
                 .with(rest.outcomes.outcomes());
-        List<TableName> unpacked = state.tables().unpackedNames().stream().limit(MOST_CHECKED_TABLES).toList();
+        List<TableName> unpacked = state.tables().unpackedNames().stream()
+                .limit(MOST_CHECKED_TABLES)
+                .toList();
         List<Claim> claims = unpacked.stream()
                 .flatMap(name -> state.claims().on(name).stream())
                 .toList();

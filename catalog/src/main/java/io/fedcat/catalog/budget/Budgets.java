@@ -47,7 +47,8 @@ public record Budgets(
             counts = counts.plusUntilTick(table.namespace(), bytes);
             written = written.plus(principal != null ? table.namespace() : HistoryWriters.ADMINS, bytes);
         }
-        Shares senders = principal == null ? excessOfPrincipals : excessOfPrincipals.plusUntilTick(principal, entryBytes);
+        Shares senders =
+                principal == null ? excessOfPrincipals : excessOfPrincipals.plusUntilTick(principal, entryBytes);
         return new Budgets(capacity, historyBytes + entryBytes, counts, senders, written);
     }
 

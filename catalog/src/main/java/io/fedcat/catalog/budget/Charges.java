@@ -10,7 +10,8 @@ final class Charges {
     private static final int IN_BLOCK = 256;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Block(String[] owners, long[] bytes, @Nullable Block earlier) {}
+    private record Block(
+            String[] owners, long[] bytes, @Nullable Block earlier) {}
 
     private final String owner;
     private final long bytes;

@@ -2,9 +2,7 @@ package io.fedcat.catalog.history;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /** The entries of consecutive versions in one array, so that the garbage collector has few objects to trace. */
 final class Chunk {

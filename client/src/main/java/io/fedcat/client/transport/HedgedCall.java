@@ -234,7 +234,8 @@ final class HedgedCall {
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
             budget.answered();
-            nodes.answered(node, node.equals(first) || (call.isWrite() && timesFirstWasFull > 0), call, reply, tookNanos);
+            nodes.answered(
+                    node, node.equals(first) || (call.isWrite() && timesFirstWasFull > 0), call, reply, tookNanos);
             // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
             // queues.
             if (failures == refusals) {
