@@ -11,8 +11,12 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +98,23 @@ class WriteRoutingLongIT {
         write(client);
 
         assertThat(taken(followers) - before).isLessThan(WRITES);
+    }
+
+    @Test
+    void aFullQueueDoesNotTakeWritesAwayFromTheLeader() {
+        FedcatClient client = TESTBED.client(cluster);
+        write(client);
+        long before = taken(cluster.followers());
+
+        // One table's line has room for only a few changes of schema.
+        Commit heavy = Commit.of("ana", new Alter(TableName.parse("no.table"), 1, List.of(new SchemaEdit.Drop("any"))));
+        CompletableFuture.allOf(IntStream.range(0, WRITES)
+                        .mapToObj(unused -> client.submit(heavy))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        write(client);
+
+        assertThat(taken(cluster.followers()) - before).isLessThan(WRITES);
     }
 
     @Test
