@@ -179,6 +179,11 @@ public interface LogStore extends LaneStore {
         return LogTail.of(this, published, lanes);
     }
 
+    /** The ends that {@link #checkGrownLanes} would give, for a publisher whose {@linkplain #tail tails} do the checking. */
+    default LaneVector endsOfAll(LaneBounds published) {
+        return checkGrownLanes(published).end();
+    }
+
     /** @param published goes into the table's hold, so that other tables' collectors can tell if the log was truncated since */
     long collect(Retention retention, LaneBounds published);
 

@@ -42,10 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class Publishing implements AutoCloseable {
     private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
 
-    /** A block stays busy for so long after its last large round, and the log is checked as a whole this often meanwhile. */
+    /** A block stays busy for so long after its last large round, and the log is asked for new lanes this often meanwhile. */
     private static final Duration BUSY_FOR = Duration.ofSeconds(2);
-
-    private static final Duration CHECK_WHILE_BEHIND_EVERY = Duration.ofSeconds(10);
 
     /**
      * A larger backlog is published at once, and left to a renderer, since decoding it would hide the newest events for long. A smaller one
@@ -156,15 +154,18 @@ final class Publishing implements AutoCloseable {
         }
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
-        if (busy && now - checkedAtNanos < (behind ? CHECK_WHILE_BEHIND_EVERY : BUSY_FOR).toNanos()) {
+        LogStore store = context.stores().log(table, log);
+        if (busy && now - checkedAtNanos >= BUSY_FOR.toNanos() && isWithinReach(table, log, store.endsOfAll(log.lanes()))) {
+            checkedAtNanos = now;
+        }
+        if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
             return decodeAndPublish(table) ? Result.PUBLISHED : Result.REFUSED;
         }
         checkedAtNanos = now;
-        LogStore store = context.stores().log(table, log);
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
-        busy = (records <= MOST_DECODED || log.setsAside() || table.keyed())
+        busy = decodes(table, log, records)
                 && (busy
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
@@ -180,6 +181,16 @@ final class Publishing implements AutoCloseable {
         // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
         AddLanes more = new AddLanes(table.name(), table.schema().id(), source, lanes, LaneVector.zeros(added));
         return isSaved(turn.commit(List.of(more), 0, added + " new lanes")) ? Result.LANES_ADDED : Result.REFUSED;
+    }
+
+    /** Whether the log has gained no lane, and this block no backlog that is published without segments. */
+    private boolean isWithinReach(Table table, Source log, LaneVector ends) {
+        return ends.size() == log.lanes().count()
+                && decodes(table, log, block.lanes().mapToLong(lane -> ends.get(lane) - log.lanes().end().get(lane)).sum());
+    }
+
+    private static boolean decodes(Table table, Source log, long records) {
+        return records <= MOST_DECODED || log.setsAside() || table.keyed();
     }
 
     private List<LaneRange> grown(LaneBounds shown, LogEnds ends) {

@@ -214,6 +214,11 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public LaneVector endsOfAll(LaneBounds published) {
+        return Topic.padded(topic.ends(checks.requireSameTopic().partitions().size()), published.count());
+    }
+
+    @Override
     public Optional<String> retentionRisk() {
         return readPolicy().retentionRisk(options);
     }

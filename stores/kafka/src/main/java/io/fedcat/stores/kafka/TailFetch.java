@@ -5,6 +5,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.kafka.BrokerConnections.Batch;
 import io.fedcat.stores.kafka.BrokerConnections.Leader;
 import io.fedcat.stores.kafka.BrokerConnections.Wanted;
 import java.time.Duration;
@@ -54,9 +55,15 @@ final class TailFetch {
 
     private record Known(TopicDescription description, LaneVector starts, long readAtNanos) {}
 
-    private record Lane(LaneRange shown, Leader leader) {
-        boolean isAnchored() {
-            return shown.to() > 0 && BatchMark.of(shown.revision()).hasChecksum();
+    /** @param end of its partition, just before the fetch */
+    private record Lane(LaneRange shown, long end, Leader leader) {
+        /** The new positions, which may be none, with the mark at their end. */
+        LaneRange reachedBy(FetchedLane fetched) {
+            return new LaneRange(
+                    shown.lane(),
+                    shown.to(),
+                    fetched.end(),
+                    fetched.end() > shown.to() ? fetched.revision() : shown.revision());
         }
     }
 
@@ -120,7 +127,8 @@ final class TailFetch {
             if (end.offset() > shown.to()) {
                 tail.waiting().add(LaneRange.of(lane, shown.to(), end.offset()));
                 Leader leader = checks.leader(now.description(), lane, end.leaderEpoch());
-                grown.computeIfAbsent(leader.node(), node -> new ArrayList<>()).add(new Lane(shown, leader));
+                grown.computeIfAbsent(leader.node(), node -> new ArrayList<>())
+                        .add(new Lane(shown, end.offset(), leader));
             }
         }
         return grown;
@@ -131,40 +139,86 @@ final class TailFetch {
         Collections.shuffle(lanes);
         long eachAtMost = mostBytes / Math.min(4, lanes.size());
         List<Wanted> wanted = lanes.stream()
-                .map(lane -> new Wanted(lane.leader(), lane.shown().to() - (lane.isAnchored() ? 1 : 0), eachAtMost))
+                .map(lane ->
+                        new Wanted(lane.leader(), lane.shown().to() - (isAnchored(lane.shown()) ? 1 : 0), eachAtMost))
                 .toList();
         Map<Integer, PartitionData> replies =
                 topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
         FetchedLane.Room room = new FetchedLane.Room(mostBytes);
-        List<Integer> stuck = new ArrayList<>();
+        Map<Lane, FetchedLane> sound = new HashMap<>();
         for (Lane lane : lanes) {
             LaneRange shown = lane.shown();
             PartitionData reply = replies.get(shown.lane());
             FetchedLane fetched = new FetchedLane(shown.to());
             if (reply == null || reply.logStartOffset() > shown.from() || contradicts(reply, lane)) {
                 tail.unsettled().add(shown.lane());
-            } else if (fetched.add(reply, Long.MAX_VALUE, room)) {
-                tail.grown().put(new LaneRange(shown.lane(), shown.to(), fetched.end(), fetched.revision()), fetched);
-            } else if (FetchResponse.recordsSize(reply) >= eachAtMost && room.left() > eachAtMost) {
+            } else if (!fetched.add(reply, Long.MAX_VALUE, room)
+                    && FetchResponse.recordsSize(reply) >= eachAtMost
+                    && room.left() > eachAtMost) {
                 // Its next batch is too large.
                 tail.unsettled().add(shown.lane());
             } else {
-                stuck.add(shown.lane());
+                sound.put(lane, fetched);
             }
         }
-        // Unless others took the room, their next batch is unusual. A check would publish all that they have at once.
         boolean wasFull =
                 replies.values().stream().mapToLong(FetchResponse::recordsSize).sum() > mostBytes / 2
                         || room.left() < mostBytes / 2;
+        if (!wasFull) {
+            goOnInNextFiles(node, sound, mostBytes / 2, room);
+        }
+        List<Integer> stuck = new ArrayList<>();
+        sound.forEach((lane, fetched) -> {
+            LaneRange range = lane.reachedBy(fetched);
+            if (range.length() > 0) {
+                tail.grown().put(range, fetched);
+            } else {
+                stuck.add(range.lane());
+            }
+        });
+        // Unless others took the room, their next batch is unusual. A check would publish all that they have at once.
         if (!wasFull || tail.grown().isEmpty()) {
             tail.unsettled().addAll(stuck);
         }
     }
 
+    /** A reply ends with one of the broker's files, and a busy topic has a lane at such an end in most rounds. */
+    private void goOnInNextFiles(Node node, Map<Lane, FetchedLane> lanes, long mostBytes, FetchedLane.Room room) {
+        Map<Leader, Long> lastOffsets = new HashMap<>();
+        lanes.forEach((lane, fetched) -> {
+            if (fetched.end() < lane.end() && isAnchored(lane.reachedBy(fetched))) {
+                lastOffsets.put(lane.leader(), fetched.end() - 1);
+            }
+        });
+        if (lastOffsets.isEmpty()) {
+            return;
+        }
+        List<Wanted> wanted = lastOffsets.entrySet().stream()
+                .map(last -> new Wanted(last.getKey(), last.getValue() + 1, mostBytes))
+                .toList();
+        Map<Integer, PartitionData> replies =
+                topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
+        // These come second, so that the new records cannot be of a log that was put back after the old were tested.
+        Map<Integer, Batch> before = topic.clients().withConnections(brokers -> brokers.batchesAt(node, lastOffsets));
+        lanes.forEach((lane, fetched) -> {
+            PartitionData reply = replies.get(lane.shown().lane());
+            Batch last = before.get(lane.shown().lane());
+            if (reply != null
+                    && last != null
+                    && BatchMark.of(lane.reachedBy(fetched).revision()).isConfirmedBy(last)) {
+                fetched.add(reply, Long.MAX_VALUE, room);
+            }
+        });
+    }
+
+    private static boolean isAnchored(LaneRange range) {
+        return range.to() > 0 && BatchMark.of(range.revision()).hasChecksum();
+    }
+
     private static boolean contradicts(PartitionData reply, Lane lane) {
         Iterator<? extends RecordBatch> batches =
                 FetchResponse.recordsOrFail(reply).batches().iterator();
-        return lane.isAnchored()
+        return isAnchored(lane.shown())
                 && batches.hasNext()
                 && !BatchMark.of(lane.shown().revision()).isConfirmedBy(BrokerConnections.describe(batches.next()));
     }

@@ -524,6 +524,24 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
+    void aTailGoesOnInTheBrokersNextFile() {
+        Fixture small =
+                Fixture.of(SourceKind.LOG, broker.createTopic(topic + "-small", 2, Map.of("segment.bytes", "1048576")));
+        LogStore files = anotherProcess().log(small.table(), small.source());
+        LaneBounds published = new LaneBounds(LaneVector.zeros(2), LaneVector.zeros(2), LaneVector.zeros(2));
+
+        // A file has room for two. So the first tail meets a file's end, and the last begins at one.
+        for (int records : List.of(3, 1, 2)) {
+            long end = files.append(0, Collections.nCopies(records, new byte[400_000]));
+            LogTail tail = files.tail(published, List.of(0, 1), 32 << 20);
+            published = LaneRange.appended(published, tail.grown());
+
+            assertThat(published.end().get(0)).isEqualTo(end);
+            assertThat(files.check(published).revision()).isEqualTo(published.revision());
+        }
+    }
+
+    @Test
     void aTailOfABacklogIsOneReplyHoweverMuchRoomItHas() {
         byte[] large = new byte[100_000];
         log.append(0, Collections.nCopies(400, large));
