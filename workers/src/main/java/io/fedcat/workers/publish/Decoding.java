@@ -29,7 +29,7 @@ final class Decoding {
             new SharedThreads("fedcat-decoder", Runtime.getRuntime().availableProcessors());
 
     /** About ten milliseconds of work. */
-    private static final long POSITIONS_PER_TASK = 8_192;
+    private static final long VALUES_PER_TASK = 65_536;
 
     /** A log that is slow to give its records must not hide them. It is long, since whatever is left out every reader decodes. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -61,7 +61,8 @@ final class Decoding {
     static List<DecodedRange> of(LogTail tail, Projection columns, long mostBytes, @Nullable Screen screen) {
         Decoding decoding =
                 new Decoding(tail.reader(screen == null ? columns : columns.asking(screen.bad())), mostBytes, screen);
-        List<List<LaneRange>> tasks = Slices.of(tail.grown(), LaneRange::length, POSITIONS_PER_TASK);
+        List<List<LaneRange>> tasks =
+                Slices.of(tail.grown(), LaneRange::length, 1 + VALUES_PER_TASK / Math.max(1, columns.size()));
         List<CompletableFuture<List<DecodedRange>>> started = tasks.stream()
                 .map(ranges -> CompletableFuture.supplyAsync(
                         () -> ranges.stream()

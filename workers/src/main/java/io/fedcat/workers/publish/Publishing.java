@@ -51,9 +51,6 @@ final class Publishing implements AutoCloseable {
      */
     private static final long MOST_DECODED = 16_000_000;
 
-    /** Fewer are not worth a fetch of their own. */
-    private static final long POSITIONS_PER_FETCH = 32_768;
-
     enum Result {
         PUBLISHED,
         LANES_ADDED,
@@ -66,6 +63,7 @@ final class Publishing implements AutoCloseable {
     private final Optional<LaneSet> share;
     private final Consumer<Source> onBusyRound;
     private final Block block;
+    private final Intake intake;
     private final Segments segments;
     private final Screening screening;
     private final Resolver resolver;
@@ -73,8 +71,6 @@ final class Publishing implements AutoCloseable {
     private boolean unscreened;
     private boolean busy;
     private boolean behind;
-
-    private int fetches = 1;
     private long largeAtNanos;
     private long checkedAtNanos;
 
@@ -97,6 +93,7 @@ final class Publishing implements AutoCloseable {
         this.share = share;
         this.onBusyRound = onBusyRound;
         this.block = new Block(source, lanes.first(), lanes.last());
+        this.intake = new Intake(context.stores(), block);
         this.segments = segments;
         this.screening = new Screening(context, source, turn.token());
         this.resolver = resolver;
@@ -134,6 +131,7 @@ final class Publishing implements AutoCloseable {
 
     @Override
     public void close() {
+        intake.close();
         turn.close();
     }
 
@@ -170,7 +168,8 @@ final class Publishing implements AutoCloseable {
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
                                 && turn.level().has(FormatLevel.LEVEL_12)));
-        fetches = records > POSITIONS_PER_FETCH * NewRecords.MOST_FETCHES ? NewRecords.MOST_FETCHES : fetches;
+        intake.close();
+        intake.expect(records);
         boolean saved = (busy || (table.keyed() && !ranges.isEmpty()) || (log.setsAside() && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
@@ -242,18 +241,14 @@ final class Publishing implements AutoCloseable {
                         new ConcurrentHashMap<>(),
                         turn::noteProgress)
                 : null;
-        NewRecords records =
-                NewRecords.of(context.stores().log(table, log), table, block, fetches, Segments.THREADS, screen);
+        NewRecords records = intake.next(table, screen);
         // Its files are written while the segments are.
         CompletableFuture<Optional<Edit>> killing = CompletableFuture.supplyAsync(
                 () -> screen == null ? Optional.empty() : editOf(table, screen),
                 screen != null && busy ? Segments.THREADS : Runnable::run);
-        // A few lanes stop short in most rounds, wherever a broker begins a new file.
         behind = records.left() > records.positions() / 8;
-        if (behind) {
-            fetches = NewRecords.MOST_FETCHES;
-        } else if (records.positions() < POSITIONS_PER_FETCH * (fetches - 1)) {
-            fetches--;
+        if (behind && screen == null) {
+            intake.readAhead(table, records);
         }
         Runnable onPublished = () -> {};
         if (busy && records.positions() > 0) {
