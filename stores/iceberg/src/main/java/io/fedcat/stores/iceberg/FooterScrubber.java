@@ -87,8 +87,9 @@ final class FooterScrubber {
     }
 
     private void check(Watched file) {
-        int found = FooterCheck.fingerprint(io.newInputFile(file.location()));
-        if (file.fingerprint() != null && file.fingerprint() != found) {
+        if (file.fingerprint() == null) {
+            FooterCheck.requireSound(io.newInputFile(file.location()));
+        } else if (file.fingerprint() != FooterCheck.fingerprint(io.newInputFile(file.location()))) {
             throw FooterCheck.damaged(file.location());
         }
     }

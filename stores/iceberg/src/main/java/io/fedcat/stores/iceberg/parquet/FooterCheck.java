@@ -25,6 +25,15 @@ public final class FooterCheck {
 
     private FooterCheck() {}
 
+    /** Checks the footer of one of fedcat's own files. One that matches the checksum in its name need not be parsed. */
+    public static void requireSound(InputFile input) {
+        try (CheckedFile file = CheckedFile.open(input)) {
+            if (Checksums.tailOf(file.path(), file.length()).isEmpty()) {
+                file.footer();
+            }
+        }
+    }
+
     /** A checksum of the footer as it is now. */
     public static int fingerprint(InputFile input) {
         try (CheckedFile file = CheckedFile.open(input)) {
