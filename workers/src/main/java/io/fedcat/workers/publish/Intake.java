@@ -1,9 +1,9 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.LaneRange;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Block;
@@ -39,6 +39,9 @@ final class Intake implements AutoCloseable {
     }
 
     NewRecords next(Table table, Decoding.@Nullable Screen screen) {
+        if (screen != null) {
+            close();
+        }
         NewRecords records = takeAhead(table)
                 .orElseGet(() -> NewRecords.of(storeOf(table), table, block, fetches(table), Segments.THREADS, screen));
         expect(records.positions() + records.left());
@@ -54,7 +57,8 @@ final class Intake implements AutoCloseable {
         ahead = new Ahead(
                 expected,
                 CompletableFuture.supplyAsync(
-                        () -> NewRecords.of(store, expected, block, fetches, Segments.THREADS, null), Segments.THREADS));
+                        () -> NewRecords.of(store, expected, block, fetches, Segments.THREADS, null),
+                        Segments.THREADS));
     }
 
     /** Drops what was read ahead. */
@@ -74,7 +78,10 @@ final class Intake implements AutoCloseable {
             return Optional.empty();
         }
         ahead = null;
-        return read.records.thenApply(Optional::of).exceptionally(failure -> Optional.empty()).join();
+        return read.records
+                .thenApply(Optional::of)
+                .exceptionally(failure -> Optional.empty())
+                .join();
     }
 
     /** A location, a mapping and the treatment of bad records change only with the schema's id. */

@@ -35,6 +35,9 @@ final class ExportQueue<T> {
     /** See {@link io.fedcat.stores.iceberg.SnapshotExporter#export(Table, OptionalLong)}. */
     interface Exporter<T> {
         CompletableFuture<T> export(Table table, OptionalLong oldestHeld);
+
+        /** Is told of a busy table's cut whose export must wait for that of an earlier one. */
+        default void expect(Table table) {}
     }
 
     private record Begun<T>(long changedAt, long atNanos, CompletableFuture<T> result) {}
@@ -48,6 +51,7 @@ final class ExportQueue<T> {
     private long askedAtNanos;
     private long requestsInARow;
     private boolean preparing;
+    private CompletableFuture<Void> expecting = CompletableFuture.completedFuture(null);
     private int unfinished;
     private @Nullable Begun<T> last;
 
@@ -79,6 +83,9 @@ final class ExportQueue<T> {
         }
         if (newest == null || newest.changedAt() < table.changedAt()) {
             newest = table;
+            if (busy && preparing && expecting.isDone()) {
+                expecting = CompletableFuture.runAsync(() -> exporter.expect(table), threads);
+            }
         }
         oldestHeld = busy ? OptionalLong.of(held.getAsLong()) : OptionalLong.empty();
         if (next == null) {

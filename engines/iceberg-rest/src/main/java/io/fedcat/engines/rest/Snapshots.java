@@ -8,6 +8,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -89,9 +90,19 @@ final class Snapshots implements AutoCloseable {
     private ExportQueue<Replies> newQueue(Dialect dialect) {
         SnapshotExporter exporter = new SnapshotExporter(stores, dialect);
         return new ExportQueue<>(
-                (table, held) -> exporter.export(table, held)
-                        .thenApply(metadata -> new Replies(
-                                json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata)))),
+                new ExportQueue.Exporter<>() {
+                    @Override
+                    public CompletableFuture<Replies> export(Table table, OptionalLong oldestHeld) {
+                        return exporter.export(table, oldestHeld)
+                                .thenApply(metadata -> new Replies(
+                                        json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata))));
+                    }
+
+                    @Override
+                    public void expect(Table table) {
+                        exporter.expect(table);
+                    }
+                },
                 threads,
                 System::nanoTime);
     }

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks that a reader may use for a cut: those of the newest index, and the segments of its heads. While a log has segments, they
@@ -29,16 +31,35 @@ final class FoundChunks {
 
     private final Executor threads;
     private final FoundSegments segments;
-    private final FoundRevisions revisions = new FoundRevisions();
+    private final FoundRevisions revisions;
+    private final HeadRequests heads;
+    private final AtomicReference<@Nullable Table> expected = new AtomicReference<>();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private volatile Listed newest = new Listed(Index.NONE, System.nanoTime() - USABLE_FOR.toNanos());
 
     FoundChunks(Executor threads) {
         this.threads = threads;
-        this.segments = new FoundSegments(threads);
+        this.heads = new HeadRequests(threads);
+        this.segments = new FoundSegments(threads, heads);
+        this.revisions = new FoundRevisions(heads);
+    }
+
+    /** Begins to fetch the new heads of a cut, and returns at once. */
+    void expect(CacheDirectory directory, Table table) {
+        if (segments.knowsNoBlock() && revisions.busySources().isEmpty()) {
+            expected.set(null);
+            return;
+        }
+        Table earlier =
+                expected.getAndUpdate(last -> last == null || last.changedAt() < table.changedAt() ? table : last);
+        if (earlier != null && earlier.changedAt() < table.changedAt()) {
+            Stream.concat(segments.headsBetween(earlier, table), revisions.headsBetween(earlier, table))
+                    .forEach(name -> heads.begin(directory, name));
+        }
     }
 
     List<Chunk> forCut(CacheDirectory directory, Table table) {
+        expect(directory, table);
         Listed listed = newest;
         if (segments.follow(directory, table).isEmpty() || listed.isOlderThan(USABLE_FOR)) {
             listed = refresh(directory);

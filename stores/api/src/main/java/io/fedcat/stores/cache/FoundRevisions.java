@@ -16,8 +16,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Follows the {@link RevisionHead}s from a cut back to what its caller has already, and remembers them for a while. It is safe for any thread. */
 final class FoundRevisions {
@@ -42,6 +45,28 @@ final class FoundRevisions {
 
     private final Map<Revised, Seen> seen = new ConcurrentHashMap<>();
     private final Set<String> everTried = new HashSet<>();
+    private final HeadRequests heads;
+
+    FoundRevisions(HeadRequests heads) {
+        this.heads = heads;
+    }
+
+    /** The heads of the lanes' last writes between two cuts, for the stores that are busy. It waits for no other caller. */
+    Stream<String> headsBetween(Table earlier, Table later) {
+        return busySources().stream()
+                .flatMap(source -> revisionsOf(later, source).stream()
+                        .filter(Predicate.not(revisionsOf(earlier, source)::contains))
+                        .limit(MOST_REQUESTS)
+                        .map(revision -> RevisionHead.nameOf(source, revision)));
+    }
+
+    private static Set<Long> revisionsOf(Table table, String source) {
+        return table.find(source).stream()
+                .filter(rows -> rows.kind() == SourceKind.ROWS)
+                .flatMap(
+                        rows -> LongStream.of(rows.lanes().revision().toArray()).boxed())
+                .collect(Collectors.toSet());
+    }
 
     /** The segments of the writes between a cut and some chunks of an index. */
     synchronized List<Chunk> follow(CacheDirectory directory, Table table, List<Chunk> indexed) {
@@ -131,7 +156,8 @@ final class FoundRevisions {
             Seen known = seen.get(write);
             if (known == null) {
                 long now = System.nanoTime();
-                known = new Seen(RevisionHead.read(directory, RevisionHead.nameOf(write.source, write.revision)), now);
+                String name = RevisionHead.nameOf(write.source, write.revision);
+                known = new Seen(RevisionHead.read(directory, name, heads.take(directory, name)), now);
                 seen.put(write, known);
                 requests++;
             }

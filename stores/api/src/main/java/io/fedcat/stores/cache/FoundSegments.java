@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the segments of a table's cuts, through their {@link Head}s, and remembers them for a while. It is safe for any thread. */
@@ -34,10 +36,11 @@ final class FoundSegments {
     private record Seen(Chunk segment, long atNanos) {}
 
     private final Executor threads;
+    private final HeadRequests requests;
     private final Map<String, Seen> seen = new HashMap<>();
 
     /** The blocks that have had a head lately, each with the name that was last tried. */
-    private final Map<Block, String> blocks = new HashMap<>();
+    private final Map<Block, String> blocks = new ConcurrentHashMap<>();
 
     /** For each log's lanes, the position after the last segment that has been seen. */
     private final Map<String, long[]> reached = new HashMap<>();
@@ -45,8 +48,25 @@ final class FoundSegments {
     private @Nullable Long listedAtNanos;
     private boolean foundNoHead;
 
-    FoundSegments(Executor threads) {
+    FoundSegments(Executor threads, HeadRequests requests) {
         this.threads = threads;
+        this.requests = requests;
+    }
+
+    boolean knowsNoBlock() {
+        return blocks.isEmpty();
+    }
+
+    /** The heads that the known blocks have gained between two cuts. It waits for no other caller. */
+    Stream<String> headsBetween(Table earlier, Table later) {
+        return blocks.keySet().stream()
+                .flatMap(block -> block
+                        .in(later)
+                        .map(log -> block.headOf(log.lanes()))
+                        .filter(name -> block.in(earlier)
+                                .filter(log -> name.equals(block.headOf(log.lanes())))
+                                .isEmpty())
+                        .stream());
     }
 
     /** The segments that are remembered, after reading the cut's heads of the blocks that are known. */
@@ -102,7 +122,8 @@ final class FoundSegments {
         Executor readers = heads.size() > 1 ? threads : Runnable::run;
         List<CompletableFuture<Optional<List<Chunk>>>> reads = heads.values().stream()
                 .sorted()
-                .map(name -> CompletableFuture.supplyAsync(() -> Head.read(directory, name), readers))
+                .map(name -> CompletableFuture.supplyAsync(
+                        () -> Head.read(directory, name, requests.take(directory, name)), readers))
                 .toList();
         for (CompletableFuture<Optional<List<Chunk>>> read : reads) {
             for (Chunk segment : Futures.await(read).orElse(List.of())) {

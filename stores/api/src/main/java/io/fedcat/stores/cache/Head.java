@@ -41,8 +41,8 @@ final class Head {
     }
 
     /** Empty if there is no such head, or it is unfinished, damaged or of another format. */
-    static Optional<List<Chunk>> read(CacheDirectory directory, String name) {
-        return CacheCodec.opened(directory.readHead(name), FORMAT)
+    static Optional<List<Chunk>> read(CacheDirectory directory, String name, byte[] content) {
+        return CacheCodec.opened(content, FORMAT)
                 .filter(in -> in.text().equals(name))
                 .map(in -> {
                     long[] reached = new long[in.upTo(Limits.LANES_PER_SOURCE)];

@@ -28,8 +28,8 @@ record RevisionHead(Map<Integer, Step> steps, List<Chunk> segments) {
     }
 
     /** {@link #NONE} if there is no such head, or it is unfinished, damaged or of another format. */
-    static RevisionHead read(CacheDirectory directory, String name) {
-        return CacheCodec.opened(directory.readHead(name), FORMAT)
+    static RevisionHead read(CacheDirectory directory, String name, byte[] content) {
+        return CacheCodec.opened(content, FORMAT)
                 .filter(in -> in.text().equals(name))
                 .map(in -> new RevisionHead(
                         CacheCodec.readMap(in, same -> new Step(in.number(), in.list(ByteReader::number))),

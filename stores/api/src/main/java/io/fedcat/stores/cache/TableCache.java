@@ -92,6 +92,11 @@ public final class TableCache {
         return SourceCover.join(laneSources(table).map(SourceCover::none).toList());
     }
 
+    /** Begins the requests that covering a cut will need, for a caller who is still busy with an earlier one. */
+    public void expect(Table table) {
+        found.expect(directory(table), table);
+    }
+
     /**
      * The cached files of a log or row store that a hand-off may take in place of its rows, the oldest first. The cut shows all of each, and each has
      * exactly the cut's columns. As in {@link #available}, a cache that fails counts as empty.

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
@@ -106,6 +107,11 @@ public final class SnapshotExporter {
             nextBase.follow(contents, () -> isPresent(newest));
         }
         return last.metadata();
+    }
+
+    /** Begins to fetch what a later export will need. Any thread may call it, also during an export. */
+    public void expect(Table table) {
+        TableCache.homeOf(table).ifPresent(home -> stores.cache(table).expect(table));
     }
 
     /** The same snapshot for a caller who has sent {@link #NEGATIVE_ZERO_HEADER}. Where that differs, it has a file of its own. */
