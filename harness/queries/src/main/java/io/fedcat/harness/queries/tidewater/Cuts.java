@@ -1,16 +1,19 @@
 package io.fedcat.harness.queries.tidewater;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** What the catalog says that the table shows. */
 final class Cuts {
     static final String STAY = "The oldest event in the log had the age";
+    static final String UNPUBLISHED = "The oldest unpublished event had the age";
 
     private static final int POLLS_A_SECOND = 100;
 
@@ -41,18 +44,21 @@ final class Cuts {
                 .build();
     }
 
-    /** Keeps {@link #newest} up to date, and notes how far the movers are behind. */
+    /** Keeps {@link #newest} up to date, and notes how far the publishers and the movers are behind. */
     void follow(Crew crew, Timetable timetable, Logbook logbook) {
         crew.pace("cut", POLLS_A_SECOND, (number, due) -> newest = fresh());
-        crew.pace(STAY, 1, (number, due) -> {
-            LaneVector start = newest.source(Deployment.LOG).lanes().start();
-            long nowMs = timetable.nowMs();
-            long oldestMs = nowMs;
-            for (int lane = 0; lane < Timetable.PARTITIONS; lane++) {
-                oldestMs = Math.min(oldestMs, timetable.dueAtMs(lane, start.get(lane)));
-            }
-            logbook.note(STAY, nowMs, Duration.ofMillis(nowMs - oldestMs));
-        });
+        crew.pace(STAY, 1, (number, due) -> noteAge(STAY, LaneBounds::start, timetable, logbook));
+        crew.pace(UNPUBLISHED, 20, (number, due) -> noteAge(UNPUBLISHED, LaneBounds::end, timetable, logbook));
+    }
+
+    private void noteAge(String figure, Function<LaneBounds, LaneVector> bound, Timetable timetable, Logbook logbook) {
+        LaneVector positions = bound.apply(newest.source(Deployment.LOG).lanes());
+        long nowMs = timetable.nowMs();
+        long oldestMs = nowMs;
+        for (int lane = 0; lane < Timetable.PARTITIONS; lane++) {
+            oldestMs = Math.min(oldestMs, timetable.dueAtMs(lane, positions.get(lane)));
+        }
+        logbook.note(figure, nowMs, Duration.ofMillis(nowMs - oldestMs));
     }
 
     Table fresh() {

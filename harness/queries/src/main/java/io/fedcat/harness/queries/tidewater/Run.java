@@ -24,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One run: the load and its measurement, a check of the files that are left, and then the yardsticks on an idle machine. */
 final class Run {
@@ -152,8 +153,8 @@ final class Run {
             scorecard.addTimes(measured);
             scorecard.addCosts(before, after);
             afterTheFault.ifPresent(scorecard::addRecovery);
-            testbed.say(scorecard.course(FrontLoad.LOAD_TABLE, afterTheFault.orElse(measured)));
-            testbed.say(scorecard.course(Analysts.FRESHNESS, afterTheFault.orElse(measured)));
+            Stream.of(FrontLoad.LOAD_TABLE, Cuts.UNPUBLISHED, Analysts.FRESHNESS)
+                    .forEach(work -> testbed.say(scorecard.course(work, afterTheFault.orElse(measured))));
         }
     }
 

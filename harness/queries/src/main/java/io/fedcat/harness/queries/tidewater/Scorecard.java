@@ -50,7 +50,13 @@ final class Scorecard {
     void addTimes(Window measured) {
         add(FrontLoad.LOAD_TABLE, measured, figure -> withP99Target(figure, LOAD_TABLE));
         add(Analysts.FRESHNESS, measured, figure -> withP99Target(figure, freshness));
-        Stream.of(RowStoreLoad.INSERT, RowStoreLoad.CORRECT, StatementLoad.DELETE, StatementLoad.UPDATE, Cuts.STAY)
+        Stream.of(
+                        RowStoreLoad.INSERT,
+                        RowStoreLoad.CORRECT,
+                        StatementLoad.DELETE,
+                        StatementLoad.UPDATE,
+                        Cuts.UNPUBLISHED,
+                        Cuts.STAY)
                 .forEach(work -> add(work, measured, figure -> figure));
         add(Feed.LATENESS, measured, figure -> withP99Target(figure, LATE));
     }
