@@ -27,6 +27,8 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +52,9 @@ final class Publishing implements AutoCloseable {
      * is not, since every reader would decode it, on the cores that the publisher needs to catch up.
      */
     private static final long MOST_DECODED = 16_000_000;
+
+    /** A log's first records are published without segments if they are fewer. */
+    private static final long LEAST_FIRST_BACKLOG = 16_384;
 
     enum Result {
         PUBLISHED,
@@ -153,7 +158,9 @@ final class Publishing implements AutoCloseable {
         long now = System.nanoTime();
         busy = busy && now - largeAtNanos < BUSY_FOR.toNanos() && canWriteSegments(table);
         LogStore store = context.stores().log(table, log);
-        if (busy && now - checkedAtNanos >= BUSY_FOR.toNanos() && isWithinReach(table, log, store.endsOfAll(log.lanes()))) {
+        if (busy
+                && now - checkedAtNanos >= BUSY_FOR.toNanos()
+                && isWithinReach(table, log, store.endsOfAll(log.lanes()))) {
             checkedAtNanos = now;
         }
         if (busy && now - checkedAtNanos < BUSY_FOR.toNanos()) {
@@ -163,6 +170,13 @@ final class Publishing implements AutoCloseable {
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
+        if (log.lanes().identity() == null && ends.identity() != null && isBacklogToDecode(table, log, ranges)) {
+            // Segments name the identity, so one lane goes first to record that.
+            LaneRange shortest = Collections.min(ranges, Comparator.comparingLong(LaneRange::length));
+            return commit(table, List.of(shortest), ends.identity(), Optional.empty())
+                    ? publish(turn.table())
+                    : Result.REFUSED;
+        }
         busy = decodes(table, log, records)
                 && (busy
                         || (context.segmenting().writes(records)
@@ -185,7 +199,22 @@ final class Publishing implements AutoCloseable {
     /** Whether the log has gained no lane, and this block no backlog that is published without segments. */
     private boolean isWithinReach(Table table, Source log, LaneVector ends) {
         return ends.size() == log.lanes().count()
-                && decodes(table, log, block.lanes().mapToLong(lane -> ends.get(lane) - log.lanes().end().get(lane)).sum());
+                && decodes(
+                        table,
+                        log,
+                        block.lanes()
+                                .mapToLong(lane ->
+                                        ends.get(lane) - log.lanes().end().get(lane))
+                                .sum());
+    }
+
+    private boolean isBacklogToDecode(Table table, Source log, List<LaneRange> ranges) {
+        long records = positions(ranges);
+        return records >= LEAST_FIRST_BACKLOG
+                && records <= MOST_DECODED
+                && context.segmenting().writes(records)
+                && !log.setsAside()
+                && !table.keyed();
     }
 
     private static boolean decodes(Table table, Source log, long records) {
