@@ -24,6 +24,11 @@ public final class SegmentWriter {
     /** With the range that passes this, a segment is mostly still one row group. */
     private static final long MOST_POSITIONS = 125_000;
 
+    /** One thread encodes a segment, and takes about a tenth of a second for so many. */
+    private static final long MOST_VALUES = 1_200_000;
+
+    private static final long MOST_POSITIONS_OF_THE_WIDEST = 10_000;
+
     private record Recent(Chunk segment, long atNanos) {}
 
     /** The files of one round, which are durable. */
@@ -60,7 +65,7 @@ public final class SegmentWriter {
         CacheDirectory directory = stores.files(table, home).cache();
         ChunkSchema schema = ChunkSchema.of(table, log, home);
         Projection columns = Projection.all(table, home);
-        List<List<DecodedRange>> divided = inSegments(decoded);
+        List<List<DecodedRange>> divided = inSegments(decoded, columns.size());
         AtomicInteger unencoded = new AtomicInteger(divided.size() + 1);
         Runnable countDown = () -> {
             if (unencoded.decrementAndGet() == 0) {
@@ -104,7 +109,9 @@ public final class SegmentWriter {
     }
 
     /** Of about one size, and each a good row group. */
-    private static List<List<DecodedRange>> inSegments(List<DecodedRange> decoded) {
-        return Slices.of(decoded, each -> each.range().length(), MOST_POSITIONS);
+    private static List<List<DecodedRange>> inSegments(List<DecodedRange> decoded, int columns) {
+        long most =
+                Math.max(MOST_POSITIONS_OF_THE_WIDEST, Math.min(MOST_POSITIONS, MOST_VALUES / Math.max(1, columns)));
+        return Slices.of(decoded, each -> each.range().length(), most);
     }
 }

@@ -38,6 +38,9 @@ public final class Draft implements AutoCloseable {
     /** A smaller row group is encoded again, together with its neighbours, since a query pays for each. */
     private static final int COPIED_ROWS = 1 << 15;
 
+    /** Fewer wide rows will do, if they have so many values. */
+    private static final int COPIED_VALUES = 1 << 19;
+
     /** What the objects of a batch's column take, however few rows it has. */
     private static final int HEAP_PER_COLUMN = 100;
 
@@ -105,7 +108,8 @@ public final class Draft implements AutoCloseable {
         try (OwnFile own = opened.get()) {
             for (RowGroup group : own.groups()) {
                 if (own.hasAllFields()
-                        && (group.getNum_rows() >= COPIED_ROWS || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
+                        && (group.getNum_rows() >= copiedRows()
+                                || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
                     endGroup();
                     addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
                 } else {
@@ -145,6 +149,10 @@ public final class Draft implements AutoCloseable {
     public void close() {
         encoder.close();
         spool.close();
+    }
+
+    private int copiedRows() {
+        return Math.max(COPIED_ROWS / 8, Math.min(COPIED_ROWS, COPIED_VALUES / leaves.size()));
     }
 
     private void endGroup() {
