@@ -7,10 +7,12 @@ import io.fedcat.engines.rest.IcebergRestServer;
 import io.fedcat.engines.rest.Listener;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.ClassArchive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,9 +53,13 @@ public final class IcebergRestCommand extends CatalogCommand implements Callable
 
     @Override
     public Integer call() throws InterruptedException {
-        NativeLibraries.loadAll();
+        CompletableFuture<Void> busy = new CompletableFuture<>();
+        ClassArchive.keepUpToDate(busy::isDone);
         try (Stores stores = new Stores(locations.storeSettings(clientOptions()));
                 IcebergRestServer server = new IcebergRestServer(clientOptions(), stores, listener())) {
+            var unused = server.firstBusy().thenAccept(busy::complete);
+            // This takes as long as the first snapshot, which need not wait for it. A failure still ends the process.
+            NativeLibraries.loadAll();
             print(Map.of("url", server.url()), "Serving an Iceberg REST catalog at " + server.url());
             out().flush();
             // It holds nothing that must be saved, so any signal may end it.

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
@@ -61,6 +62,11 @@ public final class IcebergRestServer implements AutoCloseable {
     /** What an engine takes as its catalog's {@code uri}. */
     public String url() {
         return url;
+    }
+
+    /** Completes once any table has been busy. */
+    public CompletableFuture<Void> firstBusy() {
+        return snapshots.firstBusy();
     }
 
     @Override

@@ -40,6 +40,7 @@ final class Snapshots implements AutoCloseable {
     private record Kept(ExportQueue<Replies> queue, long heapBytes) {}
 
     private final Stores stores;
+    private final CompletableFuture<Void> firstBusy = new CompletableFuture<>();
 
     /** Each busy table has a thread, so a table whose store hangs delays no other. */
     private final ExecutorService threads = Executors.newCachedThreadPool(task -> {
@@ -82,6 +83,10 @@ final class Snapshots implements AutoCloseable {
                 .request(table, oldestHeld);
     }
 
+    CompletableFuture<Void> firstBusy() {
+        return firstBusy.copy();
+    }
+
     @Override
     public void close() {
         threads.shutdownNow();
@@ -93,6 +98,7 @@ final class Snapshots implements AutoCloseable {
                 new ExportQueue.Exporter<>() {
                     @Override
                     public CompletableFuture<Replies> export(Table table, OptionalLong oldestHeld) {
+                        oldestHeld.ifPresent(busy -> firstBusy.complete(null));
                         return exporter.export(table, oldestHeld)
                                 .thenApply(metadata -> new Replies(
                                         json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata))));
