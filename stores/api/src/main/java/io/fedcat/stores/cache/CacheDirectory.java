@@ -61,6 +61,9 @@ public interface CacheDirectory {
     /** The length of each cached file, by its name. */
     Map<String, Long> listFiles();
 
+    /** As {@link #listFiles}, for only these. */
+    Map<String, Long> lengthsOf(Set<String> fileNames);
+
     /** The version that a file was made for, or 0 if its name does not say. */
     long versionOf(String fileName);
 

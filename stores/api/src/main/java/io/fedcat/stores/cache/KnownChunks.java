@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The chunks that one writer may use: those of the newest index, and those that it has used or written lately. One thread at a
@@ -21,14 +22,20 @@ final class KnownChunks {
     private static final Duration LIST_FILES_EVERY = Duration.ofSeconds(10);
     private static final Duration PUBLISH_EVERY = Duration.ofSeconds(5);
 
-    /** The names of the files that a listing found, and of the chunks' files that it did not find at their full length. */
-    record FileCheck(long startedAt, Set<String> present, List<String> missing) {
-        static FileCheck of(CacheDirectory directory, List<Chunk> chunks) {
+    /**
+     * @param gone the names that were asked about and not found
+     * @param missing those of the chunks' files that were not found at their full length
+     */
+    record FileCheck(long startedAt, Set<String> gone, List<String> missing) {
+        private static FileCheck of(CacheDirectory directory, List<Chunk> chunks, Set<String> others) {
             long startedAt = System.nanoTime();
-            Map<String, Long> lengths = directory.listFiles();
+            Set<String> names = new HashSet<>(others);
+            chunks.forEach(chunk -> names.add(chunk.file().name()));
+            Map<String, Long> lengths = names.isEmpty() ? Map.of() : directory.lengthsOf(names);
+            names.removeIf(lengths::containsKey);
             return new FileCheck(
                     startedAt,
-                    lengths.keySet(),
+                    names,
                     chunks.stream()
                             .map(Chunk::file)
                             .filter(file -> lengths.getOrDefault(file.name(), -1L) != file.bytes())
@@ -82,13 +89,13 @@ final class KnownChunks {
     void dropMissingFiles() {
         if (isOlder(listedAt, LIST_FILES_EVERY)
                 || !chunks.keySet().stream().limit(1).allMatch(directory::hasFile)) {
-            dropMissingFiles(FileCheck.of(directory, all()));
+            dropMissingFiles(fileCheck().get());
         }
     }
 
     /** Drops those that are not. */
     boolean areAllPresent(List<Chunk> used) {
-        FileCheck check = FileCheck.of(directory, used);
+        FileCheck check = FileCheck.of(directory, used, Set.of());
         check.missing().forEach(this::discard);
         return check.missing().isEmpty();
     }
@@ -98,14 +105,22 @@ final class KnownChunks {
         return isOlder(listedAt, LIST_FILES_EVERY.dividedBy(2));
     }
 
+    /** A check of the files that are known now, which any thread may make. */
+    Supplier<FileCheck> fileCheck() {
+        List<Chunk> all = all();
+        Set<String> others = new HashSet<>(damaged);
+        index.pages().forEach(page -> others.add(page.name()));
+        return () -> FileCheck.of(directory, all, others);
+    }
+
     void dropMissingFiles(FileCheck check) {
         listedAt = check.startedAt();
         // Another writer that has not found the damage may list the file again, for as long as the file exists.
         Set<String> listed = index.fileNames();
-        damaged.removeIf(name -> !check.present().contains(name) && !listed.contains(name));
+        damaged.removeIf(name -> check.gone().contains(name) && !listed.contains(name));
         check.missing().forEach(this::discard);
         List<IndexPage> present = index.pages().stream()
-                .filter(page -> check.present().contains(page.name()))
+                .filter(page -> !check.gone().contains(page.name()))
                 .toList();
         if (present.size() < index.pages().size()) {
             // The next index is written although its chunks are the same, and has them in new pages.

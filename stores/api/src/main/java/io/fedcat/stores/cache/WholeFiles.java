@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,9 +119,9 @@ final class WholeFiles {
             });
         }
         if (checking.isDone() && chunks.isFileCheckDueSoon()) {
-            List<Chunk> all = chunks.all();
+            Supplier<KnownChunks.FileCheck> search = chunks.fileCheck();
             checking = inBackground(table, () -> {
-                KnownChunks.FileCheck check = KnownChunks.FileCheck.of(directory, all);
+                KnownChunks.FileCheck check = search.get();
                 synchronized (this) {
                     chunks.dropMissingFiles(check);
                 }

@@ -213,6 +213,16 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
+    public Map<String, Long> lengthsOf(Set<String> fileNames) {
+        return FileLengths.of(
+                io,
+                files,
+                fileNames.stream()
+                        .filter(name -> isOwn(name) && !name.contains("/"))
+                        .collect(Collectors.toSet()));
+    }
+
+    @Override
     public long versionOf(String fileName) {
         Matcher name = NAME.matcher(fileName);
         return name.matches() ? Long.parseLong(name.group(2)) : 0;

@@ -71,7 +71,7 @@ class IndexTest {
                 List.of(Index.newest(directory, Index.NONE).pages().get(0).name()));
         assertThat(Index.newest(directory, Index.NONE).chunks()).hasSize(1000 - IndexPage.CHUNKS);
 
-        writer.dropMissingFiles(KnownChunks.FileCheck.of(directory, List.of()));
+        writer.dropMissingFiles(writer.fileCheck().get());
         writer.settle(2, all, true, () -> true);
         assertThat(Set.copyOf(Index.newest(directory, Index.NONE).chunks())).isEqualTo(Set.copyOf(all));
     }
