@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,12 @@ final class ExportQueue<T> {
     /** The exporter is asked this often even for an unchanged table, so that it goes on checking the files. */
     private static final Duration SHARED_FOR = Duration.ofMillis(250);
 
+    /**
+     * An export does not begin from an older cut, as it would if all callers were waiting for a slow one. The cache soon forgets where the
+     * rows of such a cut are, and they would be decoded again.
+     */
+    private static final Duration CUT_AGAIN_AFTER = Duration.ofSeconds(1);
+
     /** See {@link io.fedcat.stores.iceberg.SnapshotExporter#export(Table, OptionalLong)}. */
     interface Exporter<T> {
         CompletableFuture<T> export(Table table, OptionalLong oldestHeld);
@@ -48,7 +55,12 @@ final class ExportQueue<T> {
 
     private @Nullable Table newest;
     private OptionalLong oldestHeld = OptionalLong.empty();
-    private long askedAtNanos;
+    private @Nullable Supplier<CompletableFuture<Table>> laterCut;
+    private long cutAtNanos;
+
+    /** When a request last came or an export ended. Callers who wait are not pausing. */
+    private long activeAtNanos;
+
     private long requestsInARow;
     private boolean preparing;
     private CompletableFuture<Void> expecting = CompletableFuture.completedFuture(null);
@@ -68,11 +80,13 @@ final class ExportQueue<T> {
      * The result is shared with other requests, so the caller must not complete or cancel it.
      *
      * @param held is asked only about a busy table. See {@link LagPins#oldestHeld}.
+     * @param cutAgain takes a later cut that would serve this request too
      */
-    synchronized CompletableFuture<T> request(Table table, LongSupplier held) {
+    synchronized CompletableFuture<T> request(
+            Table table, LongSupplier held, Supplier<CompletableFuture<Table>> cutAgain) {
         long now = nanoClock.getAsLong();
-        requestsInARow = now - askedAtNanos < LONG_PAUSE.toNanos() ? requestsInARow + 1 : 1;
-        askedAtNanos = now;
+        requestsInARow = unfinished > 0 || now - activeAtNanos < LONG_PAUSE.toNanos() ? requestsInARow + 1 : 1;
+        activeAtNanos = now;
         boolean busy = requestsInARow > BUSY_AFTER;
         if (busy
                 && last != null
@@ -87,6 +101,8 @@ final class ExportQueue<T> {
                 expecting = CompletableFuture.runAsync(() -> exporter.expect(table), threads);
             }
         }
+        laterCut = cutAgain;
+        cutAtNanos = now;
         oldestHeld = busy ? OptionalLong.of(held.getAsLong()) : OptionalLong.empty();
         if (next == null) {
             next = new CompletableFuture<>();
@@ -98,6 +114,15 @@ final class ExportQueue<T> {
 
     private synchronized void startNext() {
         if (preparing || unfinished == MAX_UNFINISHED || next == null || newest == null) {
+            return;
+        }
+        Supplier<CompletableFuture<Table>> cutAgain = laterCut;
+        laterCut = null;
+        if (cutAgain != null && nanoClock.getAsLong() - cutAtNanos > CUT_AGAIN_AFTER.toNanos()) {
+            preparing = true;
+            var unused = CompletableFuture.supplyAsync(cutAgain, threads)
+                    .thenCompose(Function.identity())
+                    .whenComplete((later, failure) -> wasCutAgain(later));
             return;
         }
         Table table = newest;
@@ -120,12 +145,20 @@ final class ExportQueue<T> {
                 });
     }
 
+    private synchronized void wasCutAgain(@Nullable Table later) {
+        if (later != null && newest != null && newest.changedAt() < later.changedAt()) {
+            newest = later;
+        }
+        prepared();
+    }
+
     private synchronized void prepared() {
         preparing = false;
         startNext();
     }
 
     private synchronized void finished() {
+        activeAtNanos = nanoClock.getAsLong();
         unfinished--;
         startNext();
     }

@@ -2,6 +2,7 @@ package io.fedcat.engines.rest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.fedcat.client.PinnedCut;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -161,6 +162,7 @@ final class Routes implements Handler<HttpServerRequest> {
                     return snapshots.load(
                             cut.table(),
                             () -> reference.version() == null ? lagPins.oldestHeld(cut, caller::hold) : Long.MAX_VALUE,
+                            () -> caller.cut(reference).thenApply(PinnedCut::table),
                             reference.version() != null,
                             dialect);
                 })

@@ -31,7 +31,16 @@ final class Snapshots implements AutoCloseable {
             long restoredAt,
             long table,
             @Nullable Long changedAt,
-            Dialect dialect) {}
+            Dialect dialect) {
+        static Key of(Table table, boolean exactly, Dialect dialect) {
+            return new Key(
+                    table.catalogId(),
+                    table.restoredAt(),
+                    table.id(),
+                    exactly ? table.changedAt() : null,
+                    dialect.forTable(table));
+        }
+    }
 
     /** The bodies for callers without and with {@link SnapshotExporter#NEGATIVE_ZERO_HEADER}. */
     @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
@@ -65,14 +74,14 @@ final class Snapshots implements AutoCloseable {
      * @param table of a cut that has just been received
      * @param exactly whether the reply must show this very version of the table, and not a later one
      */
-    CompletableFuture<Replies> load(Table table, LongSupplier oldestHeld, boolean exactly, Dialect dialect) {
+    CompletableFuture<Replies> load(
+            Table table,
+            LongSupplier oldestHeld,
+            Supplier<CompletableFuture<Table>> cutAgain,
+            boolean exactly,
+            Dialect dialect) {
         stores.allowedLocations().admit(table);
-        Key key = new Key(
-                table.catalogId(),
-                table.restoredAt(),
-                table.id(),
-                exactly ? table.changedAt() : null,
-                dialect.forTable(table));
+        Key key = Key.of(table, exactly, dialect);
         // It is weighed again at each load, since a table may have grown.
         long heapBytes = Footprint.ofExports(table);
         return queues.asMap()
@@ -80,7 +89,13 @@ final class Snapshots implements AutoCloseable {
                         key,
                         (unused, kept) -> new Kept(kept == null ? newQueue(key.dialect()) : kept.queue(), heapBytes))
                 .queue()
-                .request(table, oldestHeld);
+                .request(
+                        table,
+                        oldestHeld,
+                        () -> cutAgain.get().thenApply(later -> {
+                            stores.allowedLocations().admit(later);
+                            return Key.of(later, exactly, dialect).equals(key) ? later : table;
+                        }));
     }
 
     CompletableFuture<Void> firstBusy() {

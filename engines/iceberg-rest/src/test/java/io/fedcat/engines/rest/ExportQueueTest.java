@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ExportQueueTest {
@@ -27,10 +28,10 @@ class ExportQueueTest {
     void requestsThatArriveDuringAnExportShareTheNextAndNeverGetAnOlderVersion() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
-        CompletableFuture<Long> first = queue.request(at(5), () -> 3);
-        CompletableFuture<Long> older = queue.request(at(4), () -> 3);
-        CompletableFuture<Long> newest = queue.request(at(7), () -> 3);
-        CompletableFuture<Long> newer = queue.request(at(6), () -> 3);
+        CompletableFuture<Long> first = queue.request(at(5), () -> 3, this::noCut);
+        CompletableFuture<Long> older = queue.request(at(4), () -> 3, this::noCut);
+        CompletableFuture<Long> newest = queue.request(at(7), () -> 3, this::noCut);
+        CompletableFuture<Long> newer = queue.request(at(6), () -> 3, this::noCut);
 
         started.remove().run();
         assertThat(first).isCompletedWithValue(5L);
@@ -47,11 +48,50 @@ class ExportQueueTest {
     void noRequestGetsAnExportThatBeganBeforeIt() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
-        queue.request(at(5), () -> 3);
+        queue.request(at(5), () -> 3, this::noCut);
         started.remove().run();
 
-        assertThat(queue.request(at(5), () -> 3)).isNotDone();
+        assertThat(queue.request(at(5), () -> 3, this::noCut)).isNotDone();
         assertThat(started).hasSize(1);
+    }
+
+    @Test
+    void callersWhoWaitedLongGetALaterCutOrElseTheirOwn() {
+        assertThat(afterASlowExport(() -> completedFuture(at(9)))).isCompletedWithValue(9L);
+        assertThat(afterASlowExport(this::noCut)).isCompletedWithValue(6L);
+    }
+
+    private CompletableFuture<Table> noCut() {
+        return CompletableFuture.failedFuture(new IllegalStateException("no majority"));
+    }
+
+    private CompletableFuture<Long> afterASlowExport(Supplier<CompletableFuture<Table>> cutAgain) {
+        ExportQueue<Long> queue =
+                new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
+        queue.request(at(5), () -> 3, this::noCut);
+        CompletableFuture<Long> waiting = queue.request(at(6), () -> 3, cutAgain);
+        now.addAndGet(Duration.ofSeconds(5).toNanos());
+        while (!started.isEmpty()) {
+            started.remove().run();
+        }
+        return waiting;
+    }
+
+    @Test
+    void aTableStaysBusyWhileAllItsCallersWait() {
+        ExportQueue<Boolean> queue =
+                new ExportQueue<>((table, lag) -> completedFuture(lag.isPresent()), started::add, now::get);
+        for (int request = 0; request <= ExportQueue.BUSY_AFTER; request++) {
+            queue.request(at(5), () -> 3, this::noCut);
+        }
+        now.addAndGet(Duration.ofSeconds(5).toNanos());
+        while (!started.isEmpty()) {
+            started.remove().run();
+        }
+        CompletableFuture<Boolean> asBusy = queue.request(at(6), () -> 3, this::noCut);
+        started.remove().run();
+
+        assertThat(asBusy).isCompletedWithValue(true);
     }
 
     @Test
@@ -67,8 +107,8 @@ class ExportQueueTest {
                 Runnable::run,
                 now::get);
 
-        assertThat(queue.request(at(5), () -> 3)).isCompletedExceptionally();
-        assertThat(queue.request(at(5), () -> 3)).isCompletedWithValue(5L);
+        assertThat(queue.request(at(5), () -> 3, this::noCut)).isCompletedExceptionally();
+        assertThat(queue.request(at(5), () -> 3, this::noCut)).isCompletedWithValue(5L);
     }
 
     @Test
@@ -82,15 +122,15 @@ class ExportQueueTest {
                 Runnable::run,
                 now::get);
         for (int i = 0; i < 1000; i++) {
-            assertThat(queue.request(at(5), () -> 3)).isCompletedWithValue(5L);
+            assertThat(queue.request(at(5), () -> 3, this::noCut)).isCompletedWithValue(5L);
         }
         assertThat(lags).hasSize(ExportQueue.BUSY_AFTER).containsOnly(OptionalLong.empty());
 
-        assertThat(queue.request(at(6), () -> 3)).isCompletedWithValue(6L);
+        assertThat(queue.request(at(6), () -> 3, this::noCut)).isCompletedWithValue(6L);
         assertThat(lags).last().isEqualTo(OptionalLong.of(3));
 
         now.addAndGet(Duration.ofMinutes(1).toNanos());
-        assertThat(queue.request(at(6), () -> 3)).isCompletedWithValue(6L);
+        assertThat(queue.request(at(6), () -> 3, this::noCut)).isCompletedWithValue(6L);
         assertThat(lags).as("after a pause").last().isEqualTo(OptionalLong.empty());
     }
 
@@ -106,7 +146,7 @@ class ExportQueueTest {
                 now::get);
         List<CompletableFuture<Long>> replies = new ArrayList<>();
         for (long version = 1; version <= 20; version++) {
-            replies.add(queue.request(at(version), () -> 3));
+            replies.add(queue.request(at(version), () -> 3, this::noCut));
         }
         assertThat(uploads).hasSize(ExportQueue.MAX_UNFINISHED);
 

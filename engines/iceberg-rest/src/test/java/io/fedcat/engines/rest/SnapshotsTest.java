@@ -19,6 +19,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,7 +52,9 @@ class SnapshotsTest {
             for (long version = 6; version < 46; version++) {
                 Table table = first.with(version, schema, first.sources());
                 versions.add(new WeakReference<>(table));
-                snapshots.load(table, () -> 0, true, Dialect.USUAL).join();
+                snapshots
+                        .load(table, () -> 0, () -> CompletableFuture.completedFuture(table), true, Dialect.USUAL)
+                        .join();
             }
             System.gc();
             assertThat(versions).filteredOn(table -> table.get() != null).hasSizeLessThan(20);
@@ -60,6 +63,10 @@ class SnapshotsTest {
 
     private static String load(Snapshots snapshots, Table table) {
         return new String(
-                snapshots.load(table, () -> 0, false, Dialect.USUAL).join().usual(), UTF_8);
+                snapshots
+                        .load(table, () -> 0, () -> CompletableFuture.completedFuture(table), false, Dialect.USUAL)
+                        .join()
+                        .usual(),
+                UTF_8);
     }
 }
