@@ -6,8 +6,11 @@ import io.fedcat.catalog.CatalogView;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.admission.QueueLimit;
 import io.fedcat.server.read.FairReadQueue.Waiting;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -40,6 +43,9 @@ public final class ReadQueue {
 
     private static final int SLICES_AVERAGED = 8;
 
+    /** About as many places in memory as a processor can wait for at once. */
+    private static final int PREFETCHED_TABLES = 32;
+
     private final ScheduledExecutorService loop;
     private final ReadBarrier barrier;
     private final long turnNanos;
@@ -61,6 +67,11 @@ public final class ReadQueue {
     private double nanosPerSlice;
 
     private double readsPerSlice;
+
+    private final List<TableName> upcoming = new ArrayList<>();
+
+    @SuppressWarnings("UnusedVariable") // See CatalogView.prefetchCuts.
+    private long prefetched;
 
     /** For reads that all belong to one principal. */
     public ReadQueue(ScheduledExecutorService loop, ReadBarrier barrier, long maxBytes) {
@@ -146,6 +157,7 @@ public final class ReadQueue {
         int linesLeft = waiting.lineCount();
         long spentNanos = 0;
         boolean lineHasWholeTurn = true;
+        int prefetchedReads = 0;
         while (!behind && linesLeft > 0) {
             if (waiting.peek().ticket() > passed) {
                 waiting.markCaughtUp();
@@ -154,6 +166,7 @@ public final class ReadQueue {
                 lineHasWholeTurn = spentNanos == 0;
                 continue;
             }
+            prefetchedReads = prefetchedReads > 1 ? prefetchedReads - 1 : prefetch(fresh, passed);
             boolean emptiedLine = stepOldestRead(fresh);
             spentNanos = System.nanoTime() - startNanos;
             behind = spentNanos > turnNanos;
@@ -175,6 +188,16 @@ public final class ReadQueue {
                 needsWaking.set(false);
             }
         }
+    }
+
+    /** Among many tables, a look-up is mostly waiting for memory, and many can wait at once. Returns for how many reads. */
+    private int prefetch(CatalogView fresh, long passed) {
+        int reads = waiting.addNextTables(passed, PREFETCHED_TABLES, upcoming);
+        if (upcoming.size() > 1) {
+            prefetched += fresh.prefetchCuts(upcoming);
+        }
+        upcoming.clear();
+        return reads;
     }
 
     /** Does a step for the line that has the turn, and returns whether that has emptied the line. */
