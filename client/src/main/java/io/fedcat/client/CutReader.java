@@ -176,7 +176,7 @@ final class CutReader {
 
     private void failOverdueWhileInFlight(Request request) {
         if (inFlight.stream().anyMatch(other -> other.reply == request.reply)) {
-            CatalogException late = ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time");
+            CatalogException late = caller.whyUnanswered(request.reply);
             request.batch.stream()
                     .takeWhile(ask -> !caller.hasTimeLeft(ask.askedAtNanos))
                     .forEach(ask -> ask.cut.completeExceptionally(late));

@@ -34,6 +34,19 @@ class BackOffTest {
         assertThat(triesAtMs).hasSizeBetween(1, 3);
     }
 
+    @Test
+    void aCutThatWasSentLateStillSaysWhyItFailed() throws IOException {
+        Problem end = endOf(Duration.ofSeconds(4), tries -> new Problem(ErrorCode.OVERLOADED, "no room"), client -> {
+            CompletableFuture<Void> asked = new CompletableFuture<>();
+            client.eventLoop().execute(asked::join);
+            CompletableFuture<PinnedCut> cut = client.cut(TABLE);
+            var unused = asked.completeOnTimeout(null, 150, MILLISECONDS);
+            return catchThrowable(cut::join);
+        });
+
+        assertThat(end.message()).containsAnyOf("no room", "no node answered");
+    }
+
     /** Pauses that grew by themselves would outlast the cut, though the node was ready again. */
     @Test
     void aReaderComesBackAsSoonAsItIsAskedToHoweverOften() throws IOException {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a client's calls. Any thread may start one; all else happens on the loop. */
@@ -182,6 +183,18 @@ public final class Caller implements Transport {
     @Override
     public boolean hasTimeLeft(long startedAtNanos) {
         return !closed && System.nanoTime() - startedAtNanos < timeoutNanos;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // A call is known by its future.
+    public CatalogException whyUnanswered(CompletableFuture<Reply> reply) {
+        return Stream.concat(
+                        held.stream()
+                                .filter(each -> each.reply == reply)
+                                .map(each -> requireNonNull(poll).whyUndecided(each.call)),
+                        underWay.stream().filter(each -> each.gives(reply)).map(HedgedCall::whyUnanswered))
+                .findAny()
+                .orElseGet(() -> Transport.super.whyUnanswered(reply));
     }
 
     @Override

@@ -326,13 +326,20 @@ final class HedgedCall {
         return NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
     }
 
+    @SuppressWarnings("ReferenceEquality") // A call is known by its future.
+    boolean gives(CompletableFuture<Reply> reply) {
+        return result == reply;
+    }
+
     private void giveUp() {
-        fail(
-                call.isCut() && asked.isEmpty() && mildestRefusal != null
-                        ? new CatalogException(mildestRefusal)
-                        : ErrorCode.UNAVAILABLE.exception(
-                                "the catalog did not answer in time (%s)%s",
-                                lastFailure, catalog.adviceSince(startedAtNanos)));
+        fail(whyUnanswered());
+    }
+
+    CatalogException whyUnanswered() {
+        return call.isCut() && asked.isEmpty() && mildestRefusal != null
+                ? new CatalogException(mildestRefusal)
+                : ErrorCode.UNAVAILABLE.exception(
+                        "the catalog did not answer in time (%s)%s", lastFailure, catalog.adviceSince(startedAtNanos));
     }
 
     private void end() {

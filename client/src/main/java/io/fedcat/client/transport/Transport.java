@@ -1,6 +1,8 @@
 package io.fedcat.client.transport;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.CatalogTag;
 import java.net.URI;
 import java.util.List;
@@ -38,6 +40,11 @@ public interface Transport {
     CompletableFuture<List<URI>> knownNodes();
 
     boolean hasTimeLeft(long startedAtNanos);
+
+    /** What a call that is under way would fail with, if its time ran out now. */
+    default CatalogException whyUnanswered(CompletableFuture<Reply> reply) {
+        return ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time");
+    }
 
     /** Only a task may call it. */
     void close();
