@@ -55,6 +55,7 @@
 | [The laboratory ships apart](decisions/the-laboratory-ships-apart.md) | 2027-01-08 | in use |  |
 | [The library's timers defer to the failure detector](decisions/election-timeouts.md) | 2027-01-08 | in use |  |
 | [Types are a sealed tree, and columns are scalar](decisions/type-tree.md) | 2027-01-08 | in use |  |
+| [What a cold cut costs](decisions/what-a-cold-cut-costs.md) | 2027-01-08 | in use |  |
 
 ## Decisions: changing rows
 
@@ -276,6 +277,7 @@
 | [The schema storm could not know a field's salt](bugs/catalog/the-schema-storm-could-not-know-a-salt.md) | 2027-01-07 | fixed | N168 |
 | [A YAML alias was read as its name](bugs/catalog/yaml-aliases.md) | 2027-01-08 | fixed |  |
 | [A change of the voters got no answer](bugs/catalog/a-change-of-voters-got-no-answer.md) | 2027-01-08 | fixed |  |
+| [A client's new connection got a closed one's event](bugs/catalog/a-new-connection-got-a-closed-ones-event.md) | 2027-01-08 | fixed |  |
 | [A hand-off's counts did not add up](bugs/catalog/a-hand-offs-counts-did-not-add-up.md) | 2027-01-08 | fixed |  |
 | [A stopped cluster lost its ports](bugs/catalog/a-stopped-cluster-lost-its-ports.md) | 2027-01-08 | fixed |  |
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
