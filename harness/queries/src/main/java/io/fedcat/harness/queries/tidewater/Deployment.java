@@ -89,6 +89,10 @@ final class Deployment {
         @Option(names = "--logs", paramLabel = "DIR", description = "Keep the services' logs there.")
         @Nullable
         Path logs;
+
+ Duration stayInRowStore() {
+ return Duration.ofSeconds(4L * leaveSeconds);
+ }
     }
 
     final KafkaBroker kafka;
@@ -192,7 +196,7 @@ final class Deployment {
                         traffic.route,
                         options.leaveSeconds,
                         postgres.location(),
-                        4 * options.leaveSeconds,
+                        options.stayInRowStore().toSeconds(),
                         s3.location()));
         product.run(
                 "table",

@@ -1,5 +1,7 @@
 package io.fedcat.harness.queries.tidewater;
 
+import java.time.Duration;
+import java.util.Arrays;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
@@ -11,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
-/** Inserts rows into the row store, and corrects its newest rows by their keys. No row is corrected twice. */
+/** Inserts rows into the row store, and corrects rows by their keys. No row is corrected twice. */
 final class RowStoreLoad {
     static final String CORRECTED = "corrected";
     static final String INSERT = "A batch of inserts";
@@ -27,10 +29,11 @@ final class RowStoreLoad {
     private final AtomicLong begun = new AtomicLong();
     private final AtomicLong saved = new AtomicLong();
 
-    /** By lane, the position below which nothing more is corrected. Only the corrector's thread uses it. */
-    private final long[] correctedBelow = new long[Timetable.LANES];
+    private final RowPicker picker;
 
-    RowStoreLoad(Ledger ledger, Logbook logbook, Cuts cuts, Traffic traffic) {
+    /** @param stay how long rows stay in the row store at least */
+ RowStoreLoad(Ledger ledger, Logbook logbook, Cuts cuts, Traffic traffic, Duration stay) {
+ this.picker = new RowPicker(ledger, traffic, stay);
         this.ledger = ledger;
         this.logbook = logbook;
         this.cuts = cuts;
@@ -70,7 +73,9 @@ final class RowStoreLoad {
 
     private void correct(Corrector corrector) {
         long nowMs = ledger.timetable().nowMs();
-        List<Correction> batch = newestUncorrected();
+        List<Correction> batch = picker.next(arrived()).stream()
+                .map(event -> Correction.update(Map.of("event_id", event.id()), Map.of("status", CORRECTED)))
+                .toList();
         if (batch.isEmpty()) {
             return;
         }
@@ -82,31 +87,13 @@ final class RowStoreLoad {
         logbook.note(CORRECT, nowMs, Crew.since(began));
     }
 
-    private List<Correction> newestUncorrected() {
-        List<Correction> batch = new ArrayList<>();
+    /** By lane of the timetable, how many events have reached the row store. */
+    private long[] arrived() {
+        long[] ends = new long[Timetable.LANES];
         if (traffic.route == Traffic.Route.files) {
-            addNewest(
-                    batch,
-                    Timetable.INSERTS,
-                    Cuts.endsOf(cuts.newest(), traffic).get(Timetable.INSERTS));
-        } else {
-            LaneVector moved = cuts.newest().source(Deployment.LOG).lanes().start();
-            for (int lane = 0; lane < Timetable.PARTITIONS; lane++) {
-                addNewest(batch, lane, moved.get(lane));
-            }
+            ends[Timetable.INSERTS] = Cuts.endsOf(cuts.newest(), traffic).get(Timetable.INSERTS);
+            return ends;
         }
-        return batch;
-    }
-
-    private void addNewest(List<Correction> batch, int lane, long end) {
-        int room = Math.min(traffic.corrections, Corrector.MAX_CORRECTIONS) - batch.size();
-        for (long position = Math.max(correctedBelow[lane], end - room); position < end; position++) {
-            if (ledger.isBad(lane, position)) {
-                continue;
-            }
-            batch.add(Correction.update(
-                    Map.of("event_id", ledger.event(lane, position).id()), Map.of("status", CORRECTED)));
-            correctedBelow[lane] = end;
-        }
+        return Arrays.copyOf(cuts.newest().source(Deployment.LOG).lanes().start().toArray(), ends.length);
     }
 }

@@ -70,7 +70,7 @@ final class Run {
         cuts = new Cuts(catalog, plan.traffic);
         feed = new Feed(ledger, logbook);
         testbed.onClose(feed::close);
-        rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic);
+        rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic, plan.deployment.stayInRowStore());
         statements = new StatementLoad(deployment.sqlUrl(), ledger, logbook, cuts);
         testbed.onClose(statements::close);
         analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore, statements);

@@ -10,7 +10,11 @@ final class Traffic {
         rows
     }
 
-    enum Format {
+    enum Corrected {
+ newest, scattered, skewed
+ }
+
+ enum Format {
         json,
         avro
     }
@@ -32,6 +36,11 @@ final class Traffic {
 
     @Option(names = "--corrections", paramLabel = "N", description = "Corrections a second, each by a row's key.")
     int corrections = 100;
+
+    @Option(
+            names = "--correct",
+            description = "Which rows of the row store: the newest, any but the oldest, or mostly a few stretches of those. One of: ${COMPLETION-CANDIDATES}.")
+    Corrected corrected = Corrected.newest;
 
     @Option(names = "--format", description = "Of the records. One of: ${COMPLETION-CANDIDATES}.")
     Format format = Format.json;
