@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -45,7 +46,7 @@ public interface FileStore extends Store {
      *
      * @throws io.fedcat.stores.cache.DamagedCacheException if one of them is gone or damaged
      */
-    Optional<Manifest> writeCached(long token, Projection columns, List<CachedFile> files);
+    Optional<Manifest> writeCached(long token, Projection columns, List<MovingFile> files);
 
     /**
      * Lists the files within the bounds, lazily, and always in the same order. Close the stream.

@@ -147,6 +147,12 @@ public interface RowStore extends LaneStore {
     List<Long> differences(LaneRange range, long otherRevision);
 
     /**
+     * For each revision that wrote what a range shows, rows or deletions, the stretch from its first such position to its last. Unlike
+     * {@link #differences} it needs no old revision, and costs as much as counting the rows.
+     */
+    List<LaneRange> writesIn(LaneRange range);
+
+    /**
      * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows
      * then makes it visible. Every position whose row cannot be read becomes a deleted row, and so does one
      * whose correction the restore of an older backup has undone. A copy of all that it erases is

@@ -3,7 +3,7 @@ package io.fedcat.workers.ingest;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.row.Values;
-import io.fedcat.workers.progress.Sha256;
+import io.fedcat.stores.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param files that hold exactly the rows of the ranges; or none, if those are to be read from the log
  * @param ranges each begins at its lane's start
  */
-record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
+record CachedPlan(List<Cover.Piece> files, List<LaneRange> ranges) {
     /** A few seconds of copying. */
     private static final long MOST_BYTES = 1 << 30;
 
@@ -39,7 +39,7 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
         Map<Integer, LaneRange> oldByLane = old.stream().collect(Collectors.toMap(LaneRange::lane, range -> range));
         Map<Integer, Long> reached = old.stream().collect(Collectors.toMap(LaneRange::lane, LaneRange::from));
         Map<Integer, Long> firstCached = new HashMap<>();
-        List<CachedFile> files = new ArrayList<>();
+        List<Cover.Piece> files = new ArrayList<>();
         long bytes = 0;
         for (Cover.Piece piece : movable) {
             boolean isOld = piece.ranges().stream().allMatch(range -> isWithin(range, oldByLane.get(range.lane())));
@@ -48,7 +48,7 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
             }
             piece.ranges().forEach(range -> firstCached.merge(range.lane(), range.from(), Math::min));
             if (isOld && bytes < MOST_BYTES && files.size() < MOST_FILES && extend(reached, piece.ranges())) {
-                files.add(piece.file());
+                files.add(piece);
                 bytes += piece.file().bytes();
             }
         }
@@ -57,9 +57,7 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
         return new CachedPlan(List.copyOf(files), ranges.isEmpty() && !mayWait ? old : ranges);
     }
 
-    long rows() {
-        return files.stream().mapToLong(CachedFile::rows).sum();
-    }
+    
 
     private static boolean isWithin(LaneRange range, @Nullable LaneRange old) {
         return old != null && range.to() <= old.to();
@@ -71,7 +69,7 @@ record CachedPlan(List<CachedFile> files, List<LaneRange> ranges) {
         for (LaneRange range : ranges.stream()
                 .sorted(Comparator.comparingLong(LaneRange::from))
                 .toList()) {
-            if (range.from() != further.getOrDefault(range.lane(), reached.getOrDefault(range.lane(), -1L))) {
+            if (range.length() <= 0 || range.from() != further.getOrDefault(range.lane(), reached.getOrDefault(range.lane(), -1L))) {
                 return false;
             }
             further.put(range.lane(), range.to());

@@ -1,5 +1,8 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.stores.cache.MovingFile;
+import java.util.HashMap;
+import java.util.Map;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class Copy {
     private final Turn turn;
     private final Table table;
-    private final LaneStore store;
+    private final Stores stores;
+ private final LaneStore store;
     private final Projection columns;
     private final List<LaneRange> planned;
     private final BiConsumer<RecordFailure, StoreException> onStop;
@@ -52,7 +56,8 @@ final class Copy {
             BiConsumer<RecordFailure, StoreException> onStop) {
         this.turn = turn;
         this.table = table;
-        this.store = store;
+        this.stores = stores;
+ this.store = store;
         this.columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         this.planned = planned;
         this.onStop = onStop;
@@ -94,12 +99,24 @@ final class Copy {
         return taken;
     }
 
-    /** Counts all that was planned as copied, since the plan's cached files have taken the place of reading it. */
-    void takeFromCache(CachedPlan plan) {
-        copied.addAll(planned);
-        rows = plan.rows();
-        from = " from the cache";
+    /** The cached files that are to take the place of reading what was planned. */
+    List<MovingFile> beginWith(CachedPlan plan) {
         turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
+        FormatLevel level = turn.level();
+        return plan.files().stream().map(piece -> new MovingFile(stores, table, piece, level)).toList();
+    }
+
+    /** Counts the first of those files as copied. */
+    void count(List<MovingFile> files, long rowsOfAll) {
+        Map<Integer, Long> ends = new HashMap<>();
+        files.forEach(file -> file.ranges().forEach(range -> ends.merge(range.lane(), range.to(), Math::max)));
+        planned.stream()
+                .map(range -> range.upTo(ends.getOrDefault(range.lane(), range.from())))
+                .filter(range -> range.length() > 0)
+                .forEach(copied::add);
+        rows = rowsOfAll;
+        long passedOver = files.stream().filter(MovingFile::wasReadFromStore).count();
+        from = passedOver == 0 ? " from the cache" : ", without %s cached files that were unsigned or outdated,".formatted(passedOver);
     }
 
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */

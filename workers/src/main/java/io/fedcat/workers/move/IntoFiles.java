@@ -1,5 +1,6 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.error.ErrorCode;
@@ -53,8 +54,10 @@ final class IntoFiles implements Target {
     /** As {@link #receive(Turn, Copy)}, but the rows come from the cached files of a plan. */
     Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
         return receive(turn, copy, (files, columns) -> {
-            copy.takeFromCache(plan);
-            return files.writeCached(turn.token(), columns, plan.files());
+            List<MovingFile> cached = copy.beginWith(plan);
+            Optional<Manifest> written = files.writeCached(turn.token(), columns, cached);
+            copy.count(cached, written.map(Manifest::rows).orElse(0L));
+            return written;
         });
     }
 

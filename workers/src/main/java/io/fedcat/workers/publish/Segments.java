@@ -1,5 +1,6 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.cache.SegmentWriter;
@@ -49,7 +50,7 @@ final class Segments {
 
     Segments(WorkerContext context) {
         this.context = context;
-        this.writer = new SegmentWriter(context.stores(), THREADS);
+        this.writer = new SegmentWriter(context.stores(), THREADS, new TableClient(context)::level);
     }
 
     /** A store that keeps failing is tried less and less often, so that it delays few publishes. */

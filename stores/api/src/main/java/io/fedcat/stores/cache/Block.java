@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.stores.Sha256;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -50,11 +51,6 @@ public record Block(String source, int first, int last) {
     String headOf(LaneBounds bounds) {
         ByteWriter state = new ByteWriter().text(String.valueOf(bounds.identity()));
         lanes().forEach(lane -> state.number(bounds.end().get(lane)).number(bounds.revisionOf(lane)));
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(state.toArray());
-            return first + "-" + last + "-" + HexFormat.of().formatHex(digest, 0, DIGEST_BYTES) + "-" + source;
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
+        return first + "-" + last + "-" + HexFormat.of().formatHex(Sha256.of(state.toArray()), 0, DIGEST_BYTES) + "-" + source;
     }
 }

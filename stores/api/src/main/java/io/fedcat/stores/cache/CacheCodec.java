@@ -53,14 +53,11 @@ final class CacheCodec {
 
     static void writeSchema(ByteWriter out, ChunkSchema schema) {
         out.text(schema.source()).text(schema.store()).number(schema.schemaId());
-        out.list(schema.columns().entrySet(), (same, column) -> {
-            ChunkSchema.Mapped mapped = column.getValue();
-            same.number(column.getKey())
-                    .text(mapped.type().toString())
-                    .text(mapped.field())
-                    .number(mapped.since())
-                    .text(mapped.fileField());
-        });
+        out.list(schema.columns().entrySet(), (same, column) -> writeColumn(same, column.getKey(), column.getValue()));
+    }
+
+    static void writeColumn(ByteWriter out, int id, ChunkSchema.Mapped column) {
+        out.number(id).text(column.type().toString()).text(column.field()).number(column.since()).text(column.fileField());
     }
 
     static ChunkSchema readSchema(ByteReader in) {
@@ -102,11 +99,11 @@ final class CacheCodec {
         return in.flag() ? ByteBuffer.wrap(in.bytes()) : null;
     }
 
-    private static void writeRange(ByteWriter out, LaneRange range) {
+    static void writeRange(ByteWriter out, LaneRange range) {
         out.number(range.lane()).number(range.from()).number(range.to()).number(range.revision());
     }
 
-    private static LaneRange readRange(ByteReader in) {
+    static LaneRange readRange(ByteReader in) {
         return new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number());
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.BatchReader;
@@ -49,6 +50,14 @@ public interface CacheDirectory {
      * @throws DamagedCacheException if one of them is gone or damaged
      */
     CachedFile merge(long version, Projection columns, List<CachedFile> files);
+
+    /**
+     * The same directory, in which each new file gets a {@link Voucher}, if all the files that it is copied from have one, and this
+     * process may write to the store outside the cache. Fresh rows must be exactly those of their ranges.
+     *
+     * @param schema see {@link Voucher#schema}
+     */
+    CacheDirectory vouching(String schema, SourceKind kind);
 
     /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
     BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns);

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.stores.DataFile;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldM
 
     public CachedFile {
         metrics = Map.copyOf(metrics);
+    }
+
+    /** As a file store would list it, without the ranges of its columns. */
+    public DataFile listed() {
+        return new DataFile(path, rows, bytes, Map.of());
     }
 
     /** The last part of the path, which no other file has ever had. */

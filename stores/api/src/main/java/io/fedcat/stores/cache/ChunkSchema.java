@@ -1,5 +1,9 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.stores.Sha256;
+import java.util.HexFormat;
+import java.util.TreeMap;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
@@ -62,6 +66,13 @@ record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapp
         }
         String store = source.location() + "\n" + source.lanes().identity();
         return new ChunkSchema(source.name(), store, table.schema().id(), columns);
+    }
+
+    /** It is the same for two schemas with the same source, store and columns, and for no others. */
+    String identity() {
+        ByteWriter out = new ByteWriter().text(source).text(store);
+        new TreeMap<>(columns).forEach((id, column) -> CacheCodec.writeColumn(out, id, column));
+        return HexFormat.of().formatHex(Sha256.of(out.toArray()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import java.util.function.BooleanSupplier;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -52,13 +53,16 @@ final class Rendering {
     private final Source home;
     private final KnownChunks known;
     private final Purpose purpose;
+    private final BooleanSupplier vouches;
     private final Queue<MisfitException> misfits = new ConcurrentLinkedQueue<>();
     private int files;
     private long decoded;
     private long copied;
     private boolean more;
 
-    Rendering(Stores stores, Table table, KnownChunks known, Purpose purpose) {
+    /** @param vouches whether to sign the files. It is asked only if there are any to write. */
+    Rendering(Stores stores, Table table, KnownChunks known, Purpose purpose, BooleanSupplier vouches) {
+        this.vouches = vouches;
         this.stores = stores;
         this.table = table;
         this.home = TableCache.requireHome(table);
@@ -82,6 +86,8 @@ final class Rendering {
         }
         Source source = cover.source();
         ChunkSchema schema = ChunkSchema.of(table, source, home);
+        CacheDirectory plain = stores.files(table, home).cache();
+        CacheDirectory directory = vouches.getAsBoolean() ? plain.vouching(schema.identity(), source.kind()) : plain;
         Set<String> damaged = ConcurrentHashMap.newKeySet();
         Executor shared = purpose == Purpose.UPKEEP ? MERGERS : WRITERS;
         List<CompletableFuture<Optional<Written>>> started = new ArrayList<>();
@@ -92,7 +98,7 @@ final class Rendering {
             // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's
             // spread.
             Executor writers = jobs.hasNext() ? shared : stores.executor(shared);
-            started.add(CompletableFuture.supplyAsync(() -> write(source, job, damaged), writers)
+            started.add(CompletableFuture.supplyAsync(() -> write(directory, source, job, damaged), writers)
                     .whenComplete((written, failure) -> failed.compareAndSet(false, failure != null)));
         }
         // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
@@ -130,8 +136,7 @@ final class Rendering {
     private record Written(RenderPlan.Job job, CachedFile file) {}
 
     /** Takes the rows of a damaged file from the store instead. Empty if the job had nothing but misfits. */
-    private Optional<Written> write(Source source, RenderPlan.Job planned, Set<String> damaged) {
-        CacheDirectory directory = stores.files(table, home).cache();
+    private Optional<Written> write(CacheDirectory directory, Source source, RenderPlan.Job planned, Set<String> damaged) {
         Projection columns = Projection.all(table, home);
         RenderPlan.Job job = planned;
         int skipped = 0;
@@ -143,7 +148,7 @@ final class Rendering {
                             .toList();
                     return Optional.of(new Written(job, directory.merge(table.changedAt(), columns, whole)));
                 }
-                Function<LaneRange, BatchReader> read = reader(source, job.fresh());
+                Function<LaneRange, BatchReader> read = reader(stores, table, source, job.fresh());
                 CachedFile file = purpose == Purpose.RENDERER
                         ? directory.write(table.changedAt(), columns, job.copied(), job.fresh(), read)
                         : directory.writeQuickly(table.changedAt(), columns, job.copied(), job.fresh(), read);
@@ -164,7 +169,7 @@ final class Rendering {
     }
 
     /** The store may fetch short ranges together, within a limit in bytes. All else is streamed when its turn comes. */
-    private Function<LaneRange, BatchReader> reader(Source source, List<LaneRange> ranges) {
+    static Function<LaneRange, BatchReader> reader(Stores stores, Table table, Source source, List<LaneRange> ranges) {
         Projection columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)

@@ -1,5 +1,8 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.FormatLevel;
+import io.fedcat.stores.row.BatchReader;
+import java.util.function.Function;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -61,7 +64,7 @@ final class RevisionWriter {
         List<CompletableFuture<Chunk>> files = new ArrayList<>();
         new LaneRanges(added)
                 .batches(RenderPlan.MAX_POSITIONS)
-                .forEach(ranges -> files.add(CompletableFuture.supplyAsync(() -> write(List.of(), ranges), WRITERS)));
+                .forEach(ranges -> files.add(CompletableFuture.supplyAsync(() -> writeAdded(ranges), WRITERS)));
         smallCorrectedFiles().forEach(use -> files.add(CompletableFuture.supplyAsync(() -> replace(use), WRITERS)));
         RevisionHead head =
                 new RevisionHead(steps, files.stream().map(Futures::await).toList());
@@ -110,22 +113,25 @@ final class RevisionWriter {
                 .forEach(range -> unchanged.take(correctedIn(range).stream()
                         .map(position -> LaneRange.of(range.lane(), position, position + 1))
                         .toList()));
-        return write(List.of(new CacheDirectory.Selection(use.chunk().file(), unchanged.toList())), use.ranges());
-    }
-
-    /** @param ranges of the file. The staged rows fill what is not copied. */
-    private Chunk write(List<CacheDirectory.Selection> copied, List<LaneRange> ranges) {
-        LaneRanges wanted = new LaneRanges(ranges);
         CachedFile file = directory.write(
                 table.changedAt(),
                 columns,
-                copied,
+                List.of(new CacheDirectory.Selection(use.chunk().file(), unchanged.toList())),
                 lanes.values().stream().map(StagedRows::added).toList(),
-                lane -> new DecodedRange(
-                                lane,
-                                Objects.requireNonNull(lanes.get(lane.lane())).within(wanted))
-                        .reader());
-        return new Chunk(file, schema, ranges.stream().map(this::afterCommit).toList());
+                stagedWithin(use.ranges()));
+        return new Chunk(file, schema, use.ranges().stream().map(this::afterCommit).toList());
+    }
+
+    /** Only new rows get a voucher. If they are never committed, the store shows later ones in their place, but not so for a correction. */
+    private Chunk writeAdded(List<LaneRange> ranges) {
+        boolean vouches = lanes.firstEntry().getValue().revision().level().has(FormatLevel.LEVEL_13);
+        CacheDirectory files = vouches ? directory.vouching(schema.identity(), source.kind()) : directory;
+        return new Chunk(files.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges)), schema, ranges);
+    }
+
+    private Function<LaneRange, BatchReader> stagedWithin(List<LaneRange> ranges) {
+        LaneRanges wanted = new LaneRanges(ranges);
+        return lane -> new DecodedRange(lane, Objects.requireNonNull(lanes.get(lane.lane())).within(wanted)).reader();
     }
 
     private LaneRange afterCommit(LaneRange range) {

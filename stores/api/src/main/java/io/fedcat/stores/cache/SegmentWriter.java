@@ -1,5 +1,7 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.FormatLevel;
+import java.util.function.Supplier;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -44,9 +46,13 @@ public final class SegmentWriter {
 
     private final Stores stores;
     private final Executor threads;
+    private final Supplier<FormatLevel> level;
+    private volatile boolean vouches;
     private volatile @Nullable Written published;
 
-    public SegmentWriter(Stores stores, Executor threads) {
+    /** @param level the catalog's, which is asked for until it allows {@link Voucher}s */
+    public SegmentWriter(Stores stores, Executor threads, Supplier<FormatLevel> level) {
+        this.level = level;
         this.stores = stores;
         this.threads = threads;
     }
@@ -65,6 +71,8 @@ public final class SegmentWriter {
         CacheDirectory directory = stores.files(table, home).cache();
         ChunkSchema schema = ChunkSchema.of(table, log, home);
         Projection columns = Projection.all(table, home);
+        vouches = vouches || level.get().has(FormatLevel.LEVEL_13);
+        CacheDirectory files = vouches ? directory.vouching(schema.identity(), log.kind()) : directory;
         List<List<DecodedRange>> divided = inSegments(decoded, columns.size());
         AtomicInteger unencoded = new AtomicInteger(divided.size() + 1);
         Runnable countDown = () -> {
@@ -75,7 +83,7 @@ public final class SegmentWriter {
         List<CompletableFuture<Chunk>> segments = divided.stream()
                 .map(rows -> CompletableFuture.supplyAsync(
                         () -> new Chunk(
-                                directory.writeSegment(table.changedAt(), columns, rows, countDown),
+                                files.writeSegment(table.changedAt(), columns, rows, countDown),
                                 schema,
                                 rows.stream().map(DecodedRange::range).toList()),
                         threads))

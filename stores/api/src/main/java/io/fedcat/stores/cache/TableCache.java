@@ -175,7 +175,7 @@ public final class TableCache {
         return render(table, () -> FormatLevel.LEVEL_11);
     }
 
-    /** @param level the catalog's, which is asked for only if the index is long */
+    /** @param level the catalog's, which is asked for only if there is something to write */
     public synchronized Progress render(Table table, Supplier<FormatLevel> level) {
         KnownChunks chunks = known(table);
         chunks.expire();
@@ -184,7 +184,7 @@ public final class TableCache {
         Set<String> busy = busySources();
         chunks.dropMissingFiles();
         scrub(table, chunks, scrubberOfRounds);
-        Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER);
+        Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER, () -> level.get().has(FormatLevel.LEVEL_13));
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
         if (!busy.isEmpty() && rendering.progress().files() > 0) {
@@ -246,7 +246,7 @@ public final class TableCache {
                         chunks.all().stream().map(Chunk::file).toList(),
                         file -> stores.files(table, home)
                                 .check(
-                                        new DataFile(file.path(), file.rows(), file.bytes(), Map.of()),
+                                        file.listed(),
                                         Projection.all(table, home)))
                 .forEach(file -> chunks.discard(file.name()));
     }

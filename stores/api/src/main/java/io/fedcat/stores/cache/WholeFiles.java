@@ -44,7 +44,7 @@ final class WholeFiles {
                 .toList());
         while (true) {
             long began = nanoClock.getAsLong();
-            List<SourceCover> covers = new Rendering(stores, table, chunks, purpose)
+            List<SourceCover> covers = new Rendering(stores, table, chunks, purpose, () -> false)
                     .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
             List<Chunk> used = covers.stream().flatMap(SourceCover::chunks).toList();
             chunks.settle(table.changedAt(), used, false, () -> false);
@@ -106,7 +106,7 @@ final class WholeFiles {
             Set<String> busy = cache.busySources();
             KnownChunks merged = new KnownChunks(directory);
             merging = inBackground(table, () -> {
-                List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP)
+                List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP, () -> false)
                         .run(
                                 covers,
                                 cover -> busy.contains(cover.source().name()) ? Stream.of() : RenderPlan.toMerge(cover),

@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import java.util.Optional;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
@@ -78,8 +81,16 @@ final class IcebergCache implements CacheDirectory {
     private final String renumbered;
     private final String notes;
     private final String ownPrefix;
+ private final Signers signers;
+ private final Optional<CachedDraft.Vouching> vouching;
 
     IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt) {
+        this(io, layout, restoredAt, new Signers(io, layout, ownPrefix(restoredAt)), Optional.empty());
+    }
+
+    private IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt, Signers signers, Optional<CachedDraft.Vouching> vouching) {
+        this.signers = signers;
+        this.vouching = vouching;
         this.io = io;
         this.layout = layout;
         this.restoredAt = restoredAt;
@@ -89,45 +100,47 @@ final class IcebergCache implements CacheDirectory {
         this.heads = layout.home() + "/cache/heads/";
         this.renumbered = layout.home() + "/cache/renumbered/";
         this.notes = layout.home() + "/cache/notes/";
-        this.ownPrefix = restoredAt == 0 ? "v" : "r" + restoredAt + "-v";
+        this.ownPrefix = ownPrefix(restoredAt);
+    }
+
+    private static String ownPrefix(long restoredAt) {
+        return restoredAt == 0 ? "v" : "r" + restoredAt + "-v";
     }
 
     @Override
-    public CachedFile write(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read) {
-        return write(version, columns, copied, draft -> {
+    public CacheDirectory vouching(String schema, SourceKind kind) {
+        return new IcebergCache(io, layout, restoredAt, signers, Optional.of(new CachedDraft.Vouching(signers, schema, kind)));
+    }
+
+    @Override
+    public CachedFile write(long version, Projection columns, List<Selection> copied, List<LaneRange> fresh, Function<LaneRange, BatchReader> read) {
+        return write(version, columns, draft -> {
+            copied.forEach(draft::add);
             try (BatchReader rows = CachedRows.fresh(fresh, read)) {
-                draft.addAll(rows);
+                draft.forFresh(fresh).addAll(rows);
             }
         });
     }
 
     @Override
-    public CachedFile writeQuickly(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read) {
-        return write(version, columns, copied, draft -> CachedRows.addQuickly(fresh, read, draft));
+    public CachedFile writeQuickly(long version, Projection columns, List<Selection> copied, List<LaneRange> fresh, Function<LaneRange, BatchReader> read) {
+        return write(version, columns, draft -> {
+            copied.forEach(draft::add);
+            CachedRows.addQuickly(fresh, read, draft.forFresh(fresh));
+        });
     }
 
-    private CachedFile write(long version, Projection columns, List<Selection> copied, Consumer<Draft> addFresh) {
-        List<FileField> fields = FileField.ofCached(columns);
-        try (Draft draft = new Draft(io, fields, newPath(files, version, ".parquet"))) {
-            copied.forEach(selection -> CachedRows.copy(io, selection, fields, draft));
-            addFresh.accept(draft);
+    private CachedFile write(long version, Projection columns, Consumer<CachedDraft> addRows) {
+        try (CachedDraft draft = new CachedDraft(io, columns, newPath(files, version, ".parquet"), prefix(version), vouching)) {
+            addRows.accept(draft);
             return cached(draft.save(), columns);
         }
     }
 
     @Override
     public CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded) {
-        return write(version, columns, List.of(), draft -> {
+        return write(version, columns, segment -> {
+            Draft draft = segment.forFresh(rows.stream().map(DecodedRange::range).toList());
             rows.forEach(some -> draft.addAll(FileField.withPlace(some.range().lane(), some.reader())));
             draft.finish();
             onEncoded.run();
@@ -136,32 +149,12 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public CachedFile merge(long version, Projection columns, List<CachedFile> parts) {
-        ParquetWriter writer =
-                new ParquetWriter(io, FileField.ofCached(columns), () -> newPath(files, version, ".parquet"));
-        return cached(merge(writer, FileField.ofCached(columns), parts), columns);
+        return write(version, columns, draft -> parts.forEach(draft::addWhole));
     }
 
-    /** @throws DamagedCacheException if a part is gone or damaged */
-    org.apache.iceberg.DataFile merge(ParquetWriter writer, List<FileField> fields, List<CachedFile> parts) {
-        try {
-            return writer.merge(parts.stream()
-                    .map(part -> DataFiles.builder(PartitionSpec.unpartitioned())
-                            .withPath(part.path())
-                            .withFormat(FileFormat.PARQUET)
-                            .withFileSizeInBytes(part.bytes())
-                            .withRecordCount(part.rows())
-                            .build())
-                    .toList());
-        } catch (StoreException failure) {
-            for (CachedFile part : parts) {
-                try {
-                    CheckedFile.check(io.newInputFile(part.path()), fields);
-                } catch (MissingDataException e) {
-                    throw new DamagedCacheException(part, e);
-                }
-            }
-            throw failure;
-        }
+    /** What a hand-off reads through. */
+    MovingRows moving(Projection columns) {
+        return new MovingRows(io, signers, FileField.of(columns));
     }
 
     static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
@@ -182,7 +175,7 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
-        return CachedRows.within(io, file, FileField.ofCached(columns), ranges)
+        return CachedRows.within(ParquetReader.open(io, file, FileField.ofCached(columns)), FileField.ofCached(columns), ranges)
                 .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
     }
 
@@ -391,7 +384,7 @@ final class IcebergCache implements CacheDirectory {
 
     private long deleteIf(Predicate<Matcher> obsolete) {
         long freed = 0;
-        for (String directory : List.of(heads, indexes, files, renumbered, notes)) {
+        for (String directory : List.of(heads, indexes, files, renumbered, notes, layout.signers())) {
             for (Map.Entry<String, Long> file : listAll(directory).entrySet()) {
                 Matcher name = NAME.matcher(file.getKey());
                 if (name.matches() && obsolete.test(name)) {

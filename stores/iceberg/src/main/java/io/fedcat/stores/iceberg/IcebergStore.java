@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
@@ -106,15 +107,10 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Optional<Manifest> writeCached(long token, Projection columns, List<CachedFile> cached) {
-        List<CachedFile> withRows =
-                cached.stream().filter(file -> file.rows() > 0).toList();
-        return stage(
-                token,
-                columns,
-                () -> Slices.of(withRows, CachedFile::bytes, MERGED_BYTES).stream()
-                        .map(parts -> cache.merge(writer(token, columns), FileField.of(columns), parts))
-                        .toList());
+    public Optional<Manifest> writeCached(long token, Projection columns, List<MovingFile> cached) {
+        return stage(token, columns, () -> Slices.of(cached, moving -> moving.file().bytes(), MERGED_BYTES).stream()
+                .flatMap(parts -> cache.moving(columns).write(layout.newDataFile(token), parts).stream())
+                .toList());
     }
 
     private Optional<Manifest> stage(long token, Projection columns, Supplier<List<DataFile>> writing) {

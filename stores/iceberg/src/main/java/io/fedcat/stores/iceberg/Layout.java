@@ -139,6 +139,17 @@ final class Layout {
         return badRecords() + newName(token, suffix);
     }
 
+    String signers() {
+        return home + "/signers/";
+    }
+
+    String newSigner(String name) {
+        if (isLocal) {
+            create(List.of(signers()));
+        }
+        return signers() + name;
+    }
+
     String confirmations() {
         return home + "/confirmed/";
     }

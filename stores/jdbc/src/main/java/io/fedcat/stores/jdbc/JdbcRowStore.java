@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.RowStore.LastWrite;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
@@ -285,6 +286,11 @@ final class JdbcRowStore implements RowStore {
                         range,
                         otherRevision,
                         from -> read(range, versions -> versions.correctionsSince(from, range, otherRevision)));
+    }
+
+    @Override
+    public List<LaneRange> writesIn(LaneRange range) {
+        return read(range, versions -> versions.writesIn(range));
     }
 
     @Override

@@ -326,6 +326,15 @@ final class Versions {
         return new KnownCorrections.Chain(chain, state.keptRevision());
     }
 
+    /** See {@link io.fedcat.stores.RowStore#writesIn}. */
+    List<LaneRange> writesIn(LaneRange range) throws SQLException {
+        state.requireRange(range);
+        return sql.query(
+                row -> new LaneRange(range.lane(), row.getLong(1), row.getLong(2) + 1, row.getLong(3)),
+                "SELECT min(fedcat_position), max(fedcat_position), fedcat_since FROM versions WHERE " + VISIBLE + " GROUP BY fedcat_since",
+                boundsOf(range));
+    }
+
     /** The rows of a range. Only the deleted rows are counted, through their index. */
     long count(LaneRange range) throws SQLException {
         state.requireRange(range);

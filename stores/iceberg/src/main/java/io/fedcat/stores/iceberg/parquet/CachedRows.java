@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -34,10 +35,10 @@ public final class CachedRows {
      *
      * @param fields as {@link FileField#ofCached} gives them. The batches have the lane and the position as their last columns.
      */
-    public static BatchReader within(FileIO io, DataFile file, List<FileField> fields, List<LaneRange> ranges) {
+    public static BatchReader within(BatchReader file, List<FileField> fields, List<LaneRange> ranges) {
         int lane = fields.indexOf(FileField.LANE);
         LaneRanges wanted = new LaneRanges(ranges);
-        return ParquetReader.open(io, file, fields).map(batch -> {
+        return file.map(batch -> {
             NumberColumn lanes = (NumberColumn) batch.column(lane);
             NumberColumn positions = (NumberColumn) batch.column(lane + 1);
             return batch.withPositions(positions::bits)
@@ -45,12 +46,17 @@ public final class CachedRows {
         });
     }
 
-    /** @throws DamagedCacheException if the file is gone or damaged */
-    public static void copy(FileIO io, CacheDirectory.Selection selection, List<FileField> fields, Draft into) {
-        CachedFile file = selection.file();
-        try (BatchReader rows = within(
-                io, new DataFile(file.path(), file.rows(), file.bytes(), Map.of()), fields, selection.ranges())) {
-            into.addAll(rows);
+    /** @throws DamagedCacheException if the copy fails, and the file turns out to be gone or damaged */
+    public static void copying(FileIO io, CachedFile file, List<FileField> fields, Runnable copy) {
+        try {
+            try {
+                copy.run();
+            } catch (StoreException failure) {
+                if (!(failure instanceof MissingDataException)) {
+                    CheckedFile.check(io.newInputFile(file.path()), fields);
+                }
+                throw failure;
+            }
         } catch (MissingDataException e) {
             throw new DamagedCacheException(file, e);
         }

@@ -1,5 +1,10 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.Sha256;
+import io.fedcat.stores.row.Values;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -46,6 +51,8 @@ public final class CheckedFile implements FileBytes {
     private @Nullable ForeignPages foreign;
     private @Nullable Part loaded;
     private byte[] buffer = new byte[0];
+    private byte[] tailBytes = new byte[0];
+    private Signatures.@Nullable Verified signed;
     private Map<Integer, Conversion> conversions = Map.of();
 
     record Span(long from, long to) {}
@@ -145,6 +152,14 @@ public final class CheckedFile implements FileBytes {
         }
     }
 
+    /** What a trusted writer has signed with the tail that was read on opening. From then on, only bytes that it signed are handed out. */
+    Optional<byte[]> verify(Signatures.Verifier verifier) {
+        // No other part may have supplied the footer.
+ signed = tailBytes.length == 0 || parts.lastKey() != length - tailBytes.length ? null : Signatures.in(tailBytes, verifier).orElse(null);
+        loaded = null;
+        return Optional.ofNullable(signed).map(found -> Values.bytes(found.statement()));
+    }
+
     CheckedFile needing(Map<Integer, Conversion> needed) {
         conversions = needed;
         return this;
@@ -174,11 +189,11 @@ public final class CheckedFile implements FileBytes {
         int done = 0;
         while (done < count) {
             Part part = requireNonNull(parts.floorEntry(position + done)).getValue();
-            if (part.length() > Checksums.MAX_PART_BYTES) {
+            if (part.length() > Checksums.MAX_PART_BYTES && signed == null) {
                 checkInPieces(part).forEach(piece -> parts.put(piece.start(), piece));
                 continue;
             }
-            if (position + done >= part.start() + part.length()) {
+            if (position + done >= part.start() + part.length() || part.length() > Checksums.MAX_PART_BYTES) {
                 throw new MissingDataException(DAMAGED.formatted(path));
             }
             load(part);
@@ -231,6 +246,7 @@ public final class CheckedFile implements FileBytes {
         HeapBudget budget = new HeapBudget(path);
         budget.take(tail.length());
         load(tail);
+        tailBytes = tail.length() <= Checksums.MAX_PART_BYTES ? Arrays.copyOf(buffer, tail.length()) : tailBytes;
         Checksums.partsIn(buffer, budget).forEach(part -> parts.put(part.start(), part));
         parts.put(tail.start(), tail);
     }
@@ -270,7 +286,8 @@ public final class CheckedFile implements FileBytes {
             buffer = new byte[part.length()];
         }
         readUnchecked(part.start(), buffer, 0, part.length());
-        if (Checksums.of(buffer, part.length()) != part.checksum()) {
+        if (Checksums.of(buffer, part.length()) != part.checksum()
+                || (signed != null && !ByteBuffer.wrap(Sha256.of(buffer, 0, part.length())).equals(signed.digests().get(part.start())))) {
             throw new MissingDataException(DAMAGED.formatted(path));
         }
         loaded = part;

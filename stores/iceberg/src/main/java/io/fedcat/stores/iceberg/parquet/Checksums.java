@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import java.util.Arrays;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ final class Checksums {
             start += part.length();
         }
         return parts;
+    }
+
+    static byte[] afterParts(byte[] tail) {
+        return Arrays.copyOfRange(tail, Integer.BYTES + Math.max(0, ByteBuffer.wrap(tail).getInt()) * BYTES_PER_PART, tail.length);
     }
 
     static int of(byte[] bytes, int length) {

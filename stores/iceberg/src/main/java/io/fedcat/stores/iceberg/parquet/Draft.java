@@ -1,5 +1,10 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.Sha256;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
@@ -57,6 +62,8 @@ public final class Draft implements AutoCloseable {
     private int waitingRows;
     private long waitingBytes;
     private @Nullable DataFile finished;
+    private final Map<Long, byte[]> digests = new TreeMap<>();
+    private @Nullable UnaryOperator<byte[]> signing;
 
     /**
      * @param fields the batches' columns, and then the origin's unless the file is to have none
@@ -106,17 +113,24 @@ public final class Draft implements AutoCloseable {
             return;
         }
         try (OwnFile own = opened.get()) {
-            for (RowGroup group : own.groups()) {
-                if (own.hasAllFields()
-                        && (group.getNum_rows() >= copiedRows()
-                                || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
-                    endGroup();
-                    addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
-                } else {
-                    addAll(own.rowsOf(List.of(group)));
-                }
+            add(own);
+        }
+    }
+
+    void add(OwnFile own) {
+        for (RowGroup group : own.groups()) {
+            if (own.hasAllFields() && (group.getNum_rows() >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
+                endGroup();
+                addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
+            } else {
+                addAll(own.rowsOf(List.of(group)));
             }
         }
+    }
+
+    /** Has the file {@linkplain Signatures signed} as it is finished, if there is a statement by then. Call it before adding rows. */
+    public void sign(Signatures.Signer signer, Supplier<Optional<byte[]>> statement) {
+        signing = footer -> statement.get().map(said -> Signatures.before(footer, said, digests, signer)).orElse(footer);
     }
 
     /** Says what the file will be once it has been saved. No more rows can be added. */
@@ -124,7 +138,8 @@ public final class Draft implements AutoCloseable {
         if (finished == null) {
             endGroup();
             FileMetaData footer = footer();
-            byte[] tail = Checksums.tail(parts, ParquetFooter.encode(footer));
+            byte[] encoded = ParquetFooter.encode(footer);
+ byte[] tail = Checksums.tail(parts, signing == null ? encoded : signing.apply(encoded));
             spool.add(tail);
             String note = withMisreadValues.isEmpty() ? MisreadValues.NONE_IN_NAME : "";
             finished = DataFiles.builder(PartitionSpec.unpartitioned())
@@ -192,7 +207,12 @@ public final class Draft implements AutoCloseable {
     }
 
     private void append(int field, byte[] bytes) {
-        parts.addAll(Checksums.partsOf(field, spool.size(), bytes));
+        for (Checksums.Part part : Checksums.partsOf(field, spool.size(), bytes)) {
+            parts.add(part);
+            if (signing != null) {
+                digests.put(part.start(), Sha256.of(bytes, (int) (part.start() - spool.size()), part.length()));
+            }
+        }
         spool.add(bytes);
     }
 

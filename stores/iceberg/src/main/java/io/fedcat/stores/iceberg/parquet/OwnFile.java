@@ -95,6 +95,11 @@ final class OwnFile implements AutoCloseable {
         }
     }
 
+    /** See {@link CheckedFile#verify}. */
+    Optional<byte[]> verify(Signatures.Verifier verifier) {
+        return file.verify(verifier);
+    }
+
     List<RowGroup> groups() {
         return footer.getRow_groups();
     }

@@ -1,0 +1,58 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.MovingFile;
+import io.fedcat.stores.cache.Voucher;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.RecordFailure;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.CachedRows;
+import io.fedcat.stores.iceberg.parquet.Draft;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.SignedFile;
+import io.fedcat.stores.row.BatchReader;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.io.FileIO;
+/**
+ * Gives a hand-off the rows of {@link MovingFile}s: from the file if it has the right voucher, and else from their store. It throws a
+ * {@link DamagedCacheException} if the file is gone or damaged, or is listed with a record that cannot be read.
+ */
+record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
+    /** Writes one file, unless there is no row. */
+    Optional<org.apache.iceberg.DataFile> write(String path, List<MovingFile> files) {
+        try (Draft draft = new Draft(io, fields, path)) {
+            files.forEach(file -> add(file, draft));
+            return draft.finish().recordCount() == 0 ? Optional.empty() : Optional.of(draft.save());
+        }
+    }
+
+    private void add(MovingFile moving, Draft draft) {
+        CachedFile file = moving.file();
+        if (!moving.needsVoucher()) {
+            CachedRows.copying(io, file, fields, () -> draft.addFile(io, file.listed()));
+            return;
+        }
+        Optional<SignedFile> signed = open(moving);
+        if (signed.isPresent()) {
+            try (SignedFile rows = signed.get()) {
+                CachedRows.copying(io, file, fields, () -> rows.addTo(draft));
+            }
+            return;
+        }
+        try (BatchReader rows = moving.readFromStore()) {
+            draft.addAll(rows);
+        } catch (StoreException e) {
+            throw e instanceof RecordFailure ? new DamagedCacheException(file, e) : e;
+        }
+    }
+
+    private Optional<SignedFile> open(MovingFile moving) {
+        try {
+            return SignedFile.open(io, moving.file().listed(), fields, signers, statement -> moving.accepts(Voucher.decode(statement)));
+        } catch (MissingDataException e) {
+            throw new DamagedCacheException(moving.file(), e);
+        }
+    }
+}

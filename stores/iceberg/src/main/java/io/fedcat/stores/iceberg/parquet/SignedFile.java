@@ -1,0 +1,52 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.BatchReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.iceberg.io.FileIO;
+/** An open file that a trusted writer has {@linkplain Signatures signed}. Any byte that is not as it was signed counts as damage. */
+public final class SignedFile implements AutoCloseable {
+    private final OwnFile file;
+    private final byte[] statement;
+
+    private SignedFile(OwnFile file, byte[] statement) {
+        this.file = file;
+        this.statement = statement;
+    }
+
+    /** It is empty for any other file, and for one whose statement fails the test. */
+    public static Optional<SignedFile> open(
+            FileIO io, DataFile listed, List<FileField> fields, Signatures.Verifier verifier, Predicate<byte[]> test) {
+        Optional<OwnFile> opened = OwnFile.open(io, listed, fields);
+        Optional<SignedFile> signed = Optional.empty();
+        try {
+            signed = opened.flatMap(own -> own.verify(verifier).filter(test).map(statement -> new SignedFile(own, statement)));
+            return signed;
+        } finally {
+            if (signed.isEmpty()) {
+                opened.ifPresent(OwnFile::close);
+            }
+        }
+    }
+
+    public byte[] statement() {
+        return statement.clone();
+    }
+
+    /** Closing the reader closes the file. */
+    public BatchReader rows() {
+        return file.rows();
+    }
+
+    /** As {@link Draft#addFile}. */
+    public void addTo(Draft draft) {
+        draft.add(file);
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+}

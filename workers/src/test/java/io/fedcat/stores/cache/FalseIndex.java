@@ -1,0 +1,28 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Chunk;
+import io.fedcat.stores.cache.ChunkSchema;
+import io.fedcat.stores.cache.Index;
+import io.fedcat.stores.cache.TableCache;
+import java.util.List;
+import java.util.Map;
+/** Writes an index that says whatever a test likes. */
+public final class FalseIndex {
+    private FalseIndex() {}
+
+    /** It deletes the heads, which would tell readers the truth. */
+    public static void write(CacheDirectory cache, Table table, String source, Map<CachedFile, List<LaneRange>> files) {
+        cache.deleteHeads(cache.listHeads());
+        ChunkSchema schema = ChunkSchema.of(table, table.source(source), TableCache.requireHome(table));
+        Index.write(
+                cache,
+                table.changedAt(),
+                files.entrySet().stream().map(file -> new Chunk(file.getKey(), schema, file.getValue())).toList(),
+                Index.NONE,
+                () -> false);
+    }
+}
