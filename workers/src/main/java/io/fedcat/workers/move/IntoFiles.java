@@ -51,8 +51,8 @@ final class IntoFiles implements Target {
         });
     }
 
-    /** As {@link #receive(Turn, Copy)}, but the rows come from the cached files of a plan. */
-    Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
+    @Override
+ public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
         return receive(turn, copy, (files, columns) -> {
             List<MovingFile> cached = copy.beginWith(plan);
             Optional<Manifest> written = files.writeCached(turn.token(), columns, cached);

@@ -46,6 +46,18 @@ final class IntoRows implements Target {
         }
     }
 
+    @Override
+    public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
+        try (BatchMemory share = BatchMemory.takeHalf()) {
+            Portions portions = Portions.read(context.stores(), copy.table(), copy.beginWith(plan), share, turn::noteProgress);
+            if (!portions.files().isEmpty()) {
+                copy.count(portions.files(), portions.rows());
+                return write(copy, portions.dealtTo(copy.table().source(route.to()).lanes()));
+            }
+        }
+        return receive(turn, copy);
+    }
+
     private Optional<Problem> write(Copy copy, Map<Integer, List<Batch>> rowsByLane) {
         if (rowsByLane.isEmpty()) {
             return copy.commit(new Destination.Nowhere(), route.to());

@@ -1,5 +1,6 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
@@ -29,11 +30,10 @@ final class MovableFiles {
     /** The oldest first. Only the file store that the cache lies beside has the same field ids. */
     List<Cover.Piece> in(Table table) {
         Source log = table.source(route.from());
-        if (TableCache.homeOf(table)
-                        .filter(home -> home.name().equals(route.to()))
-                        .isEmpty()
+        boolean intoRows = table.source(route.to()).kind() == SourceKind.ROWS;
+        if (TableCache.homeOf(table).filter(home -> intoRows || home.name().equals(route.to())).isEmpty()
                 || !context.segmenting().handsOff(positions(log))
-                || !new TableClient(context).level().has(FormatLevel.LEVEL_12)) {
+                || !new TableClient(context).level().has(intoRows ? FormatLevel.LEVEL_13 : FormatLevel.LEVEL_12)) {
             return List.of();
         }
         List<Cover.Piece> pieces = context.stores().cache(table).movable(table, log);

@@ -209,10 +209,10 @@ public final class Mover extends Worker {
                                         MAX_SEALED),
                                 target);
             }
-        } else if (target instanceof IntoFiles files && turn.lanes().equals(allLanes(table))) {
+        } else if (turn.lanes().equals(allLanes(table))) {
             Optional<CachedPlan> plan = cachedPlan(table, target);
             if (plan.isPresent()) {
-                return handOff(turn, table, plan.get(), files);
+                return handOff(turn, table, plan.get(), target);
             }
         }
         Instant began = clock.instant();
@@ -253,7 +253,7 @@ public final class Mover extends Worker {
         return handOff(turn, sealed, CachedPlan.of(atRevisionsOf(sealed, ranges), movable.in(sealed)), target);
     }
 
-    private Optional<Problem> handOff(Turn turn, Table table, CachedPlan plan, IntoFiles target) {
+    private Optional<Problem> handOff(Turn turn, Table table, CachedPlan plan, Target target) {
         schedule.noteMoved(table);
         if (plan.ranges().isEmpty()) {
             return Optional.empty();

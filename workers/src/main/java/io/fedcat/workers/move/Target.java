@@ -15,6 +15,13 @@ interface Target {
     /** Writes the copy's rows and commits it, under a move claim's turn. Gives the refusal, if any. */
     Optional<Problem> receive(Turn turn, Copy copy);
 
+    /**
+     * The same, but the rows come from the first of a plan's cached files, or from all.
+     *
+     * @throws io.fedcat.stores.cache.DamagedCacheException if one of them cannot be used
+     */
+    Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan);
+
     static Target of(WorkerContext context, Table table, Route route) {
         route.requireIn(table);
         context.stores().ownLocations().require(table, table.source(route.to()));

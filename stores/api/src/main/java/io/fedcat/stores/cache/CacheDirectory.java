@@ -62,6 +62,13 @@ public interface CacheDirectory {
     /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
     BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns);
 
+    /**
+     * All the rows of a file, for a hand-off.
+     *
+     * @throws DamagedCacheException if it is gone or damaged. The reader may throw it too.
+     */
+    BatchReader read(MovingFile file, Projection columns);
+
     /** The file as a file store would list it, with the ranges of these columns. */
     DataFile describe(CachedFile file, Projection columns);
 

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Adds to a complete cover what was published or corrected between two cuts, at a cost that depends only on that change. It keeps
- * the rows that were handed off meanwhile, so the result goes with the file stores of the cut that the cover was first made for.
+ * the rows that went to files meanwhile, so the result goes with the file stores of the cut that the cover was first made for.
  */
 public final class CoverExtension {
     /** More than this is a backlog, which {@link TableCache#complete} renders in bounded memory. */
@@ -62,7 +63,7 @@ public final class CoverExtension {
                     .filter(piece -> piece.source().equals(source.name()))
                     .toList();
             if (source.kind() == SourceKind.LOG) {
-                kept.addAll(before);
+                kept.addAll(movesIntoRows(later, source) ? stillShown(source, before) : before);
                 addRecords(source, kept, written);
             } else {
                 addRows(source, before, kept, written);
@@ -71,6 +72,22 @@ public final class CoverExtension {
         List<Cover.Piece> files = written.stream().map(Futures::await).toList();
         kept.addAll(files);
         return new Result(new Cover(kept, List.of()), files);
+    }
+
+    /** Whether an extension drops the rows that have left this source, because its policy moves them into a row store. */
+    public static boolean movesIntoRows(Table table, Source source) {
+        return source.move() != null && table.source(source.move().to()).kind() == SourceKind.ROWS;
+    }
+
+    private static List<Cover.Piece> stillShown(Source log, List<Cover.Piece> pieces) {
+        LaneVector start = log.lanes().start();
+        List<Cover.Piece> shown = pieces.stream()
+                .filter(piece -> piece.ranges().stream().anyMatch(range -> range.to() > start.get(range.lane())))
+                .toList();
+        if (shown.stream().flatMap(piece -> piece.ranges().stream()).anyMatch(range -> range.from() < start.get(range.lane()))) {
+            throw new StoreException("expected a hand-off to take whole files of '%s'; found one cut".formatted(log.name()));
+        }
+        return shown;
     }
 
     /** The publisher has mostly left them as files already. */

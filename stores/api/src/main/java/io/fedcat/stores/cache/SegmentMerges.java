@@ -1,5 +1,7 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.FormatLevel;
+import java.util.function.Supplier;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -17,29 +19,41 @@ final class SegmentMerges {
     private static final long MOST_BYTES = 64 << 20;
     private static final int FAN_IN = 8;
 
+    /** A mover holds all of such a file's rows in its heap. */
+    private static final long MOST_BYTES_FOR_ROW_STORE = 4 << 20;
+
     /** A row waits for the rest of its file before it moves, so a file has about this part of what one hand-off takes. */
     private static final int FILES_PER_HAND_OFF = 4;
 
     private SegmentMerges() {}
 
-    /** A mover into a row store takes a few lanes at a time, and would cut through every such file. */
-    static boolean suit(Table table, Source source) {
-        MovePolicy move = source.move();
+    /** Below level 13, a mover into a row store takes a few lanes at a time, and would cut through every such file. */
+    static boolean suit(Table table, Source source, Supplier<FormatLevel> level) {
         return source.kind() == SourceKind.LOG
-                && (move == null
-                        ? table.sources().stream().noneMatch(other -> other.kind() == SourceKind.ROWS)
-                        : table.source(move.to()).kind() == SourceKind.FILES);
+                && (!mayFeedRowStore(table, source) || (source.move() != null && level.get().has(FormatLevel.LEVEL_13)));
     }
 
-    static Stream<RenderPlan.Job> of(SourceCover cover) {
-        long full = fullSize(cover);
+    private static boolean mayFeedRowStore(Table table, Source log) {
+        MovePolicy move = log.move();
+        return move == null
+                ? table.sources().stream().anyMatch(other -> other.kind() == SourceKind.ROWS)
+                : table.source(move.to()).kind() == SourceKind.ROWS;
+    }
+
+    static Stream<RenderPlan.Job> of(Table table, SourceCover cover) {
+        return mayFeedRowStore(table, cover.source())
+                ? of(cover, RenderPlan.MAX_POSITIONS, MOST_BYTES_FOR_ROW_STORE)
+                : of(cover, fullSize(cover), MOST_BYTES);
+    }
+
+    private static Stream<RenderPlan.Job> of(SourceCover cover, long full, long fullBytes) {
         List<List<SourceCover.Use>> merges = new ArrayList<>();
         List<SourceCover.Use> run = new ArrayList<>();
         double filled = 0;
         for (SourceCover.Use use : TimeOrder.of(cover.uses())) {
             double share = Math.max(
                     (double) use.chunk().positions() / full,
-                    (double) use.chunk().file().bytes() / MOST_BYTES);
+                    (double) use.chunk().file().bytes() / fullBytes);
             if (use.isWhole() && share < 1.0 / 3) {
                 run.add(use);
                 filled += share;

@@ -175,7 +175,7 @@ public final class TableCache {
         return render(table, () -> FormatLevel.LEVEL_11);
     }
 
-    /** @param level the catalog's, which is asked for only if there is something to write */
+    /** @param level the catalog's, which is asked for only if a log is busy, or there is something to write */
     public synchronized Progress render(Table table, Supplier<FormatLevel> level) {
         KnownChunks chunks = known(table);
         chunks.expire();
@@ -193,8 +193,8 @@ public final class TableCache {
         }
         covers = rendering.run(
                 covers,
-                cover -> busy.contains(cover.source().name()) && SegmentMerges.suit(table, cover.source())
-                        ? SegmentMerges.of(cover)
+                cover -> busy.contains(cover.source().name()) && SegmentMerges.suit(table, cover.source(), level)
+                        ? SegmentMerges.of(table, cover)
                         : RenderPlan.toMerge(cover.without(found.revisions().youngFiles())),
                 Integer.MAX_VALUE);
         publish(table, chunks, covers, level);

@@ -36,6 +36,13 @@ public final class BatchMemory implements AutoCloseable {
         return share;
     }
 
+    /** For a caller whose many threads would otherwise each take a share. */
+    public static synchronized BatchMemory takeHalf() {
+        BatchMemory share = new BatchMemory();
+        share.resize(Math.max(SMALLEST, Math.min(8 * LARGEST, (BUDGET - taken) / 2)));
+        return share;
+    }
+
     public long bytes() {
         return bytes;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import java.util.Optional;
@@ -177,6 +178,11 @@ final class IcebergCache implements CacheDirectory {
     public BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
         return CachedRows.within(ParquetReader.open(io, file, FileField.ofCached(columns)), FileField.ofCached(columns), ranges)
                 .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
+    }
+
+    @Override
+    public BatchReader read(MovingFile file, Projection columns) {
+        return moving(columns).read(file);
     }
 
     @Override

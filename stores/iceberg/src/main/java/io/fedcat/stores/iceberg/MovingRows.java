@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.function.Supplier;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.MovingFile;
@@ -28,6 +29,11 @@ record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
         }
     }
 
+    BatchReader read(MovingFile moving) {
+        Optional<SignedFile> signed = open(moving);
+        return signed.isPresent() ? guarded(moving, signed.get()::rows, MissingDataException.class) : fromStore(moving);
+    }
+
     private void add(MovingFile moving, Draft draft) {
         CachedFile file = moving.file();
         if (!moving.needsVoucher()) {
@@ -41,18 +47,32 @@ record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
             }
             return;
         }
-        try (BatchReader rows = moving.readFromStore()) {
+        try (BatchReader rows = fromStore(moving)) {
             draft.addAll(rows);
-        } catch (StoreException e) {
-            throw e instanceof RecordFailure ? new DamagedCacheException(file, e) : e;
         }
     }
 
     private Optional<SignedFile> open(MovingFile moving) {
+        return blaming(
+                moving,
+                MissingDataException.class,
+                () -> SignedFile.open(io, moving.file().listed(), fields, signers, statement -> moving.accepts(Voucher.decode(statement))));
+    }
+
+    private static BatchReader fromStore(MovingFile moving) {
+        return guarded(moving, moving::readFromStore, RecordFailure.class);
+    }
+
+    private static BatchReader guarded(MovingFile moving, Supplier<BatchReader> open, Class<?> filesFault) {
+        BatchReader rows = blaming(moving, filesFault, open);
+        return BatchReader.closing(() -> blaming(moving, filesFault, () -> Optional.ofNullable(rows.next())).orElse(null), rows::close);
+    }
+
+    private static <T> T blaming(MovingFile moving, Class<?> filesFault, Supplier<T> work) {
         try {
-            return SignedFile.open(io, moving.file().listed(), fields, signers, statement -> moving.accepts(Voucher.decode(statement)));
-        } catch (MissingDataException e) {
-            throw new DamagedCacheException(moving.file(), e);
+            return work.get();
+        } catch (StoreException e) {
+            throw filesFault.isInstance(e) ? new DamagedCacheException(moving.file(), e) : e;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.cache.CoverExtension;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -44,7 +45,7 @@ final class RowsKept {
 
     /**
      * Whether the file stores have gained exactly as many rows as have left the logs and row stores. Then none has gone to a row store,
-     * where the snapshot would show it a second time, and none was given up.
+     * where the snapshot would show it a second time, and none was given up. A log that {@linkplain CoverExtension#movesIntoRows moves into a row store} must have given the files none.
      *
      * @param cover of the later cut, and of all that has left since the earlier one
      */
@@ -54,7 +55,14 @@ final class RowsKept {
             Source before = earlier.source(source.name());
             if (source.kind() == SourceKind.FILES) {
                 balance += rowsAdded(before.files(), source.files());
-            } else if (!before.lanes().start().equals(source.lanes().start())) {
+            } else if (before.lanes().start().equals(source.lanes().start())) {
+                continue;
+            } else if (CoverExtension.movesIntoRows(later, source)) {
+                // The cover has dropped those rows, so none may have gone to files against the policy.
+                if (!haveSameFiles(earlier, later)) {
+                    return false;
+                }
+            } else {
                 for (Cover.Piece piece : cover.pieces()) {
                     long left = piece.source().equals(source.name()) ? positionsLeft(piece, before, source) : 0;
                     long positions =
@@ -73,7 +81,7 @@ final class RowsKept {
     }
 
     private static boolean onlyBoundsAdvanced(Source earlier, Source later) {
-        if (!earlier.name().equals(later.name()) || !earlier.location().equals(later.location())) {
+        if (!earlier.name().equals(later.name()) || !Objects.equals(earlier.move(), later.move()) || !earlier.location().equals(later.location())) {
             return false;
         }
         if (later.kind() == SourceKind.FILES) {
@@ -88,6 +96,12 @@ final class RowsKept {
                 && IntStream.range(0, now.count())
                         .allMatch(lane -> then.start().get(lane) <= now.start().get(lane)
                                 && then.end().get(lane) <= now.end().get(lane));
+    }
+
+    private static boolean haveSameFiles(Table earlier, Table later) {
+        return later.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .allMatch(source -> source.files().equals(earlier.source(source.name()).files()));
     }
 
     private static String lastSalvageOf(FileBounds files) {
