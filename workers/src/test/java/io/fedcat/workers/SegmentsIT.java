@@ -25,12 +25,14 @@ import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.CoverExtension;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Pace;
@@ -176,6 +178,29 @@ class SegmentsIT extends OnOneTable {
 
         assertThat(steps.of(Step.COPYING)).extracting(Event::detail).containsExactly("3 cached files");
         assertThat(shipments.positionsIn(LOG)).isZero();
+        shipments.assertExact();
+        shipments.collect();
+    }
+
+    @Test
+    void aHandOffIntoARowStoreTakesWholeSegmentsAndAFrontWritesNothingForIt() {
+        MovePolicy move = new MovePolicy(Shipments.ROWS, TimeSpan.parse("2m"), TimeSpan.parse("30s"));
+        shipments.commit(
+                new SetMovePolicy(shipments.name(), shipments.table().schema().id(), LOG, move));
+        IntStream.range(0, 3).forEach(round -> publish(100));
+        Table earlier = shipments.table();
+        Cover cover = coverOfANewReader();
+        new Mover(context(Segmenting.ALWAYS), route(LOG, Shipments.ROWS).lanesPerHandOff(1)).drain();
+        publish(40);
+
+        CoverExtension.Result extended =
+                new CoverExtension(shipments.stores(), earlier, shipments.table(), cache()).of(cover);
+
+        assertThat(steps.of(Step.COPIED))
+                .extracting(Event::detail)
+                .containsExactly("300 rows from the cache to 'rows'");
+        assertThat(extended.written()).isEmpty();
+        assertThat(extended.cover().files()).extracting(CachedFile::rows).containsExactlyInAnyOrder(300L, 40L);
         shipments.assertExact();
         shipments.collect();
     }

@@ -1,5 +1,10 @@
 package io.fedcat.workers;
 
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
@@ -13,6 +18,8 @@ import io.fedcat.stores.cache.FalseIndex;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
@@ -35,13 +42,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.fedcat.workers.fixture.Shipments.FILES;
-import static io.fedcat.workers.fixture.Shipments.LOG;
-import static io.fedcat.workers.fixture.Shipments.ROWS;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.fedcat.workers.event.Event;
-import io.fedcat.workers.event.Step;
 
 /** Whatever is written to the cache, a hand-off stores only the rows of the log or the row store. */
 class VouchersIT extends OnOneTable {
@@ -71,6 +71,17 @@ class VouchersIT extends OnOneTable {
         list(source, withOtherValues(cache(), source));
 
         assertPassedOver(source);
+    }
+
+    @Test
+    void anUnsignedFileGivesARowStoreNoRow() {
+        write(LOG, 300);
+        list(LOG, withOtherValues(cache(), LOG));
+
+        inANewProcess(context -> new Mover(context, Shipments.route(LOG, ROWS)).drain());
+
+        assertThat(shipments.positionsIn(ROWS)).isEqualTo(300);
+        assertPassedOver(LOG);
     }
 
     @Test
@@ -125,6 +136,8 @@ class VouchersIT extends OnOneTable {
     @Test
     void aRendererSignsNothingThatItHasFromAnUnsignedFile() {
         write(LOG, 300);
+        // Later heads would list the true segment again.
+        cache().deleteFiles(cache().listFiles().keySet());
         list(LOG, withOtherValues(cache(), LOG));
         IntStream.range(0, 7).forEach(round -> write(LOG, 300));
         inANewProcess(context -> new Renderer(context, Duration.ZERO).drain());
@@ -151,7 +164,8 @@ class VouchersIT extends OnOneTable {
             return;
         }
         if (publisher == null) {
-            publisher = new Publisher(shipments.context("publisher").withSegmenting(Segmenting.ALWAYS), LOG, Duration.ZERO);
+            publisher =
+                    new Publisher(shipments.context("publisher").withSegmenting(Segmenting.ALWAYS), LOG, Duration.ZERO);
             // The first publish gives the log its identity.
             shipments.produce(1);
             publisher.round();
@@ -169,9 +183,17 @@ class VouchersIT extends OnOneTable {
                 Projection.all(table, table.source(FILES)),
                 List.of(),
                 shown(source),
-                range -> BatchReader.of(columns, RowReader.of(shipments.stores().lanes(table, table.source(source)).read(range, columns).toList().stream()
-                        .map(row -> row.with(Arrays.asList(row.get(0), "false", 0)))
-                        .toList())));
+                range -> BatchReader.of(
+                        columns,
+                        RowReader.of(
+                                shipments
+                                        .stores()
+                                        .lanes(table, table.source(source))
+                                        .read(range, columns)
+                                        .toList()
+                                        .stream()
+                                        .map(row -> row.with(Arrays.asList(row.get(0), "false", 0)))
+                                        .toList())));
     }
 
     private void list(String source, CachedFile file) {
@@ -192,7 +214,9 @@ class VouchersIT extends OnOneTable {
 
     private void inANewProcess(Consumer<WorkerContext> work) {
         try (Stores stores = new Stores()) {
-            work.accept(WorkerContext.of(shipments.client(), stores, shipments.name(), "other").withListener(steps).withSegmenting(Segmenting.ALWAYS));
+            work.accept(WorkerContext.of(shipments.client(), stores, shipments.name(), "other")
+                    .withListener(steps)
+                    .withSegmenting(Segmenting.ALWAYS));
         }
     }
 

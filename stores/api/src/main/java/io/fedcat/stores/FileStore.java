@@ -1,13 +1,12 @@
 package io.fedcat.stores;
 
-import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.OriginRuns;

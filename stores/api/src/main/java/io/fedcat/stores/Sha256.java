@@ -2,9 +2,9 @@ package io.fedcat.stores;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+
 /** The digest for whatever must not be forged. */
 public final class Sha256 {
-    
 
     private Sha256() {}
 

@@ -10,6 +10,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.cache.HiddenRows;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadRows;
 import io.fedcat.stores.disk.Disk;
@@ -36,6 +37,7 @@ public final class Stores implements AutoCloseable {
     private final OwnLocations ownLocations;
     private final boolean sharesThreads;
     private final DeadRows deadRows = new DeadRows(this);
+    private final HiddenRows hiddenRows = new HiddenRows(this);
 
     public Stores() {
         this(StoreSettings.ofThisProcess());
@@ -107,6 +109,10 @@ public final class Stores implements AutoCloseable {
 
     public DeadRows deadRows() {
         return deadRows;
+    }
+
+    public HiddenRows hiddenRows() {
+        return hiddenRows;
     }
 
     /** A store of any kind. */

@@ -1,8 +1,8 @@
 package io.fedcat.workers.correct;
 
+import io.fedcat.stores.Sha256;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.Sha256;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

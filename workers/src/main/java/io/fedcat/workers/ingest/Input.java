@@ -2,8 +2,8 @@ package io.fedcat.workers.ingest;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
-import io.fedcat.stores.row.Values;
 import io.fedcat.stores.Sha256;
+import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

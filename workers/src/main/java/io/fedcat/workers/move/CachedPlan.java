@@ -1,7 +1,6 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,8 +56,6 @@ record CachedPlan(List<Cover.Piece> files, List<LaneRange> ranges) {
         return new CachedPlan(List.copyOf(files), ranges.isEmpty() && !mayWait ? old : ranges);
     }
 
-    
-
     private static boolean isWithin(LaneRange range, @Nullable LaneRange old) {
         return old != null && range.to() <= old.to();
     }
@@ -69,7 +66,8 @@ record CachedPlan(List<Cover.Piece> files, List<LaneRange> ranges) {
         for (LaneRange range : ranges.stream()
                 .sorted(Comparator.comparingLong(LaneRange::from))
                 .toList()) {
-            if (range.length() <= 0 || range.from() != further.getOrDefault(range.lane(), reached.getOrDefault(range.lane(), -1L))) {
+            if (range.length() <= 0
+                    || range.from() != further.getOrDefault(range.lane(), reached.getOrDefault(range.lane(), -1L))) {
                 return false;
             }
             further.put(range.lane(), range.to());

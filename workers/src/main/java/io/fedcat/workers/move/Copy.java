@@ -1,8 +1,5 @@
 package io.fedcat.workers.move;
 
-import io.fedcat.stores.cache.MovingFile;
-import java.util.HashMap;
-import java.util.Map;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
@@ -13,6 +10,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
@@ -23,7 +21,9 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class Copy {
     private final Turn turn;
     private final Table table;
     private final Stores stores;
- private final LaneStore store;
+    private final LaneStore store;
     private final Projection columns;
     private final List<LaneRange> planned;
     private final BiConsumer<RecordFailure, StoreException> onStop;
@@ -57,7 +57,7 @@ final class Copy {
         this.turn = turn;
         this.table = table;
         this.stores = stores;
- this.store = store;
+        this.store = store;
         this.columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         this.planned = planned;
         this.onStop = onStop;
@@ -103,7 +103,9 @@ final class Copy {
     List<MovingFile> beginWith(CachedPlan plan) {
         turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
         FormatLevel level = turn.level();
-        return plan.files().stream().map(piece -> new MovingFile(stores, table, piece, level)).toList();
+        return plan.files().stream()
+                .map(piece -> new MovingFile(stores, table, piece, level))
+                .toList();
     }
 
     /** Counts the first of those files as copied. */
@@ -116,7 +118,9 @@ final class Copy {
                 .forEach(copied::add);
         rows = rowsOfAll;
         long passedOver = files.stream().filter(MovingFile::wasReadFromStore).count();
-        from = passedOver == 0 ? " from the cache" : ", without %s cached files that were unsigned or outdated,".formatted(passedOver);
+        from = passedOver == 0
+                ? " from the cache"
+                : ", without %s cached files that were unsigned or outdated,".formatted(passedOver);
     }
 
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */

@@ -1,6 +1,5 @@
 package io.fedcat.workers.move;
 
-import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.error.ErrorCode;
@@ -10,6 +9,7 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
@@ -52,7 +52,7 @@ final class IntoFiles implements Target {
     }
 
     @Override
- public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
+    public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
         return receive(turn, copy, (files, columns) -> {
             List<MovingFile> cached = copy.beginWith(plan);
             Optional<Manifest> written = files.writeCached(turn.token(), columns, cached);

@@ -49,10 +49,12 @@ final class IntoRows implements Target {
     @Override
     public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
         try (BatchMemory share = BatchMemory.takeHalf()) {
-            Portions portions = Portions.read(context.stores(), copy.table(), copy.beginWith(plan), share, turn::noteProgress);
+            Portions portions =
+                    Portions.read(context.stores(), copy.table(), copy.beginWith(plan), share, turn::noteProgress);
             if (!portions.files().isEmpty()) {
                 copy.count(portions.files(), portions.rows());
-                return write(copy, portions.dealtTo(copy.table().source(route.to()).lanes()));
+                return write(
+                        copy, portions.dealtTo(copy.table().source(route.to()).lanes()));
             }
         }
         return receive(turn, copy);

@@ -1,9 +1,9 @@
 package io.fedcat.workers.move;
 
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
@@ -31,7 +31,9 @@ final class MovableFiles {
     List<Cover.Piece> in(Table table) {
         Source log = table.source(route.from());
         boolean intoRows = table.source(route.to()).kind() == SourceKind.ROWS;
-        if (TableCache.homeOf(table).filter(home -> intoRows || home.name().equals(route.to())).isEmpty()
+        if (TableCache.homeOf(table)
+                        .filter(home -> intoRows || home.name().equals(route.to()))
+                        .isEmpty()
                 || !context.segmenting().handsOff(positions(log))
                 || !new TableClient(context).level().has(intoRows ? FormatLevel.LEVEL_13 : FormatLevel.LEVEL_12)) {
             return List.of();

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+
 /**
  * The rows of a log's oldest cached files, as far as they fit the heap, on their way into a row store. Each portion is a stretch of time in
  * all of the log's lanes, and goes to one lane of the row store. So no file is cut, and each lane takes its rows in bulk.
@@ -30,16 +31,17 @@ record Portions(List<MovingFile> files, List<List<Batch>> portions) {
     private static final long LEAST_ROWS = 65_536;
 
     /** In a file. A wider row counts as several, so that a portion of them fits the heap. */
- private static final long BYTES_OF_A_NARROW_ROW = 32;
+    private static final long BYTES_OF_A_NARROW_ROW = 32;
 
- /** So many are read at once. What they take tells how many more will fit. */
+    /** So many are read at once. What they take tells how many more will fit. */
     private static final int FIRST_READ = 2;
 
     /** Correctors wait while they are staged, which is done for all side by side. */
     private static final int MOST = 16;
 
     /** It has no files if the first portion alone does not fit the share. */
-    static Portions read(Stores stores, Table table, List<MovingFile> oldestFirst, BatchMemory share, Runnable onProgress) {
+    static Portions read(
+            Stores stores, Table table, List<MovingFile> oldestFirst, BatchMemory share, Runnable onProgress) {
         Source home = TableCache.homeOf(table).orElseThrow();
         CacheDirectory cache = stores.files(table, home).cache();
         Projection columns = Projection.all(table, home);
@@ -56,8 +58,10 @@ record Portions(List<MovingFile> files, List<List<Batch>> portions) {
                     .forEach(rows -> read.add(rows.orElseThrow()));
             count = room.get() * read.size() / Math.max(1, share.bytes() - room.get());
         }
-        share.resize(read.stream().flatMap(List::stream).mapToLong(Batch::heapBytes).sum());
-        return new Portions(planned.stream().limit(read.size()).flatMap(List::stream).toList(), read);
+        share.resize(
+                read.stream().flatMap(List::stream).mapToLong(Batch::heapBytes).sum());
+        return new Portions(
+                planned.stream().limit(read.size()).flatMap(List::stream).toList(), read);
     }
 
     long rows() {
@@ -66,10 +70,14 @@ record Portions(List<MovingFile> files, List<List<Batch>> portions) {
 
     /** The shortest lanes go first, so that all grow alike. */
     Map<Integer, List<Batch>> dealtTo(LaneBounds rowStore) {
-        List<Integer> lanes = IntStream.range(0, rowStore.count()).boxed().sorted(Comparator.comparingLong(rowStore.end()::get)).toList();
+        List<Integer> lanes = IntStream.range(0, rowStore.count())
+                .boxed()
+                .sorted(Comparator.comparingLong(rowStore.end()::get))
+                .toList();
         Map<Integer, List<Batch>> byLane = new TreeMap<>();
         for (int i = 0; i < portions.size(); i++) {
-            byLane.computeIfAbsent(lanes.get(i % lanes.size()), lane -> new ArrayList<>()).addAll(portions.get(i));
+            byLane.computeIfAbsent(lanes.get(i % lanes.size()), lane -> new ArrayList<>())
+                    .addAll(portions.get(i));
         }
         byLane.values().removeIf(List::isEmpty);
         return byLane;

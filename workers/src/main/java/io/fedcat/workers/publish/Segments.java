@@ -1,10 +1,10 @@
 package io.fedcat.workers.publish;
 
-import io.fedcat.workers.turn.TableClient;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.cache.SegmentWriter;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

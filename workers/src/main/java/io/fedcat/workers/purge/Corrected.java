@@ -1,5 +1,6 @@
 package io.fedcat.workers.purge;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -39,14 +40,23 @@ final class Corrected {
         if (earlier.isEmpty()) {
             return 0;
         }
+        Set<String> masked = new HashSet<>();
         stores.cache(table).available(table).pieces().stream()
                 .filter(Cover.Piece::whole)
-                .forEach(piece -> current.add(piece.file().name()));
+                .forEach(piece -> (piece.sieve().hidesRows() ? masked : current)
+                        .add(piece.file().name()));
+        masked.retainAll(earlier);
+        masked.removeAll(current);
+        if (!masked.isEmpty()) {
+            // Cuts read these until they are written again, and no renderer may be running. Only level 13 has such
+            // files.
+            stores.cache(table).render(table, () -> FormatLevel.LEVEL_13);
+        }
         Map<Boolean, List<String>> due = earlier.stream()
-                .filter(name -> !current.contains(name))
+                .filter(name -> !current.contains(name) && !masked.contains(name))
                 .collect(Collectors.partitioningBy(
                         name -> outdatedAt.computeIfAbsent(name, first -> table.changedAt()) <= horizon));
         cache.deleteFiles(due.getOrDefault(true, List.of()));
-        return due.getOrDefault(false, List.of()).size();
+        return masked.size() + due.getOrDefault(false, List.of()).size();
     }
 }

@@ -247,7 +247,8 @@ public final class RowWriter implements AutoCloseable {
                     .offer(
                             table,
                             source,
-                            written.stream().flatMap(Optional::stream).toList());
+                            written.stream().flatMap(Optional::stream).toList(),
+                            context.segmenting().prefersPatch(turn.token()));
         }
         return revisions.stream()
                 .map(next -> new LaneRange(next.lane(), next.end(), next.newEnd(), next.base()))
@@ -266,7 +267,8 @@ public final class RowWriter implements AutoCloseable {
                 && columns.schemaId() == table.schema().id()
                 && TableCache.homeOf(table).isPresent()
                 && context.segmenting() != Segmenting.NEVER
-                && (context.segmenting().writes(rows) || stores.cache(table).isBusy(source));
+                && (context.segmenting().writes(rows) || stores.cache(table).isBusy(source)
+ || (level.has(FormatLevel.LEVEL_13) && TableCache.needsPatches(source) && revisions.stream().anyMatch(next -> !next.corrected().isEmpty())));
     }
 
     /**

@@ -2,14 +2,9 @@ package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.Chunk;
-import io.fedcat.stores.cache.ChunkSchema;
-import io.fedcat.stores.cache.Index;
-import io.fedcat.stores.cache.TableCache;
 import java.util.List;
 import java.util.Map;
+
 /** Writes an index that says whatever a test likes. */
 public final class FalseIndex {
     private FalseIndex() {}
@@ -21,7 +16,9 @@ public final class FalseIndex {
         Index.write(
                 cache,
                 table.changedAt(),
-                files.entrySet().stream().map(file -> new Chunk(file.getKey(), schema, file.getValue())).toList(),
+                files.entrySet().stream()
+                        .map(file -> new Chunk(file.getKey(), schema, file.getValue()))
+                        .toList(),
                 Index.NONE,
                 () -> false);
     }

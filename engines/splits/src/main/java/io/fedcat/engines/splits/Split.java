@@ -2,6 +2,7 @@ package io.fedcat.engines.splits;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.cache.Sieve;
 import java.util.List;
 
 /**
@@ -49,17 +50,16 @@ public sealed interface Split {
      * Positions of a log or a row store whose rows are in a file of the table's cache. If the file is gone or damaged, they are
      * read from the store.
      *
-     * @param whole whether the file has no other rows
+     * @param whole whether the file has no other rows, but for those that the sieve hides
      */
-    record OfCache(String source, DataFile file, List<LaneRange> ranges, boolean whole) implements Split {
+    record OfCache(String source, DataFile file, List<LaneRange> ranges, boolean whole, Sieve sieve) implements Split {
         public OfCache {
             ranges = List.copyOf(ranges);
         }
 
         @Override
         public long mostRows() {
-            return Math.min(
-                    file.rows(), ranges.stream().mapToLong(LaneRange::length).sum());
+            return Math.min(file.rows(), sieve.countIn(ranges));
         }
 
         @Override

@@ -132,7 +132,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             for (Cover.Piece piece : cover.pieces()) {
                 DataFile file = cache.describe(piece.file(), filtered);
                 if (file.rows() > 0 && filter.mayMatch(file)) {
-                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole()));
+                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole(), piece.sieve()));
                 }
             }
         }
@@ -141,7 +141,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The {@link #mask}. It is empty if a cached file is gone or damaged, and its split must be read through {@link #batches}. */
     public Optional<RoaringBitmap> maskIfKnown(Stores stores, Split split) {
-        if (!(split instanceof Split.OfCache) || !hasDead()) {
+        if (!(split instanceof Split.OfCache cached)
+                || !(hasDead() || cached.sieve().hidesRows())) {
             return Optional.of(mask(stores, split));
         }
         try {
@@ -206,8 +207,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public RoaringBitmap mask(Stores stores, Split split) {
         Source source = table.source(split.source());
         return split instanceof Split.OfCache cached
-                ? stores.deadRows()
-                        .maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached))
+                ? RoaringBitmap.or(stores.deadRows()
+                        .maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached)), stores.hiddenRows().of(table, cached.file(), cached.whole() ? cached.ranges() : List.of(), cached.sieve()))
                 : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
     }
 
@@ -305,14 +306,22 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         try {
             return stores.cache(table).fetch(() -> openCached(stores, split), BatchReader::close);
         } catch (StoreException goneDamagedOrSilent) {
-            return BatchReader.concat(split.ranges(), range -> stored(stores, new Split.OfLane(split.source(), range)));
+            return split.sieve().isPatch()
+                    ? stored(
+                            stores,
+                            new Split.OfLanes(split.source(), split.sieve().applyTo(split.ranges())))
+                    : BatchReader.concat(
+                            split.ranges(),
+                            range -> stored(stores, new Split.OfLane(split.source(), range))
+                                    .map(batch -> batch.filter(
+                                            row -> split.sieve().passes(range.lane(), batch.position(row)))));
         }
     }
 
     private BatchReader openCached(Stores stores, Split.OfCache split) {
         return stores.files(table, cacheHome())
                 .cache()
-                .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns))
+                .read(split.file(), split.ranges(), split.sieve(), Projection.of(table, cacheHome(), columns))
                 .ahead(1, any -> {});
     }
 

@@ -7,6 +7,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.stores.row.Values;
 import java.util.HashMap;
@@ -58,6 +59,7 @@ public final class Wire {
         } else if (split instanceof Split.OfCache cached) {
             write(out.number(SplitKind.CACHE.ordinal()), cached.file());
             out.list(cached.ranges(), Wire::write).flag(cached.whole());
+            cached.sieve().write(out);
         } else if (split instanceof Split.OfLanes lanes) {
             out.number(SplitKind.LANES.ordinal()).list(lanes.ranges(), Wire::write);
         } else {
@@ -71,7 +73,7 @@ public final class Wire {
         String source = in.text();
         return switch (in.oneOf(List.of(SplitKind.values()))) {
             case FILE -> new Split.OfFile(source, readFile(in));
-            case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag());
+            case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag(), Sieve.read(in));
             case LANES -> new Split.OfLanes(source, in.list(Wire::readRange));
             case LANE -> new Split.OfLane(source, readRange(in));
         };

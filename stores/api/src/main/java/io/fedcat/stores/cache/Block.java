@@ -1,13 +1,11 @@
 package io.fedcat.stores.cache;
 
-import io.fedcat.stores.Sha256;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.fedcat.stores.Sha256;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -51,6 +49,7 @@ public record Block(String source, int first, int last) {
     String headOf(LaneBounds bounds) {
         ByteWriter state = new ByteWriter().text(String.valueOf(bounds.identity()));
         lanes().forEach(lane -> state.number(bounds.end().get(lane)).number(bounds.revisionOf(lane)));
-        return first + "-" + last + "-" + HexFormat.of().formatHex(Sha256.of(state.toArray()), 0, DIGEST_BYTES) + "-" + source;
+        return first + "-" + last + "-" + HexFormat.of().formatHex(Sha256.of(state.toArray()), 0, DIGEST_BYTES) + "-"
+                + source;
     }
 }

@@ -6,11 +6,13 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class CacheCodec {
     private CacheCodec() {}
 
-    /** What follows the number of the format, if that is this one and the checksum is right. */
-    static Optional<ByteReader> opened(byte[] bytes, int format) {
+    /** What follows the number of the format, if that is one of these and the checksum is right. */
+    static Optional<ByteReader> opened(byte[] bytes, int... formats) {
         int length = bytes.length - Integer.BYTES;
         if (length <= 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
             return Optional.empty();
         }
         ByteReader in = new ByteReader(bytes, 0, length);
-        return in.number() == format ? Optional.of(in) : Optional.empty();
+        long format = in.number();
+        return IntStream.of(formats).anyMatch(known -> known == format) ? Optional.of(in) : Optional.empty();
     }
 
     /** The bytes, and then their checksum. */
@@ -51,13 +54,48 @@ final class CacheCodec {
                 same -> new Chunk(readFile(same, directory), same.oneOf(schemas), same.list(CacheCodec::readRange)));
     }
 
+    /** A list with any {@link Sieve} has another format, since a reader that knew none would misread it. */
+    static boolean haveSieves(List<Chunk> chunks) {
+        return !chunks.stream().allMatch(chunk -> chunk.sieve().isAll());
+    }
+
+    /** Adds the sieves to the end of a list of these chunks, if they have any. */
+    static void writeSieves(ByteWriter out, List<Chunk> chunks) {
+        if (haveSieves(chunks)) {
+            out.list(
+                    chunks.stream().filter(chunk -> !chunk.sieve().isAll()).toList(),
+                    (same, chunk) -> chunk.sieve().write(out.text(chunk.file().name())));
+        }
+    }
+
+    /** Gives each chunk the sieve that the end of its list has for it. */
+    static List<Chunk> readSieves(ByteReader in, List<Chunk> chunks) {
+        Map<String, Sieve> sieves = new HashMap<>();
+        if (in.remaining() > 0) {
+            in.list(same -> Map.entry(in.text(), Sieve.read(in)))
+                    .forEach(file -> sieves.put(file.getKey(), file.getValue()));
+        }
+        return chunks.stream()
+                .map(chunk -> new Chunk(
+                        chunk.file(),
+                        chunk.schema(),
+                        chunk.ranges(),
+                        chunk.positions(),
+                        sieves.getOrDefault(chunk.file().name(), Sieve.ALL)))
+                .toList();
+    }
+
     static void writeSchema(ByteWriter out, ChunkSchema schema) {
         out.text(schema.source()).text(schema.store()).number(schema.schemaId());
         out.list(schema.columns().entrySet(), (same, column) -> writeColumn(same, column.getKey(), column.getValue()));
     }
 
     static void writeColumn(ByteWriter out, int id, ChunkSchema.Mapped column) {
-        out.number(id).text(column.type().toString()).text(column.field()).number(column.since()).text(column.fileField());
+        out.number(id)
+                .text(column.type().toString())
+                .text(column.field())
+                .number(column.since())
+                .text(column.fileField());
     }
 
     static ChunkSchema readSchema(ByteReader in) {

@@ -1,7 +1,7 @@
 package io.fedcat.stores.cache;
 
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -17,7 +17,11 @@ import java.util.function.Function;
  */
 public interface CacheDirectory {
     /** The rows that a file has at some positions. */
-    record Selection(CachedFile file, List<LaneRange> ranges) {}
+    record Selection(CachedFile file, List<LaneRange> ranges, Sieve sieve) {
+        public Selection(CachedFile file, List<LaneRange> ranges) {
+            this(file, ranges, Sieve.ALL);
+        }
+    }
 
     /**
      * Writes one durable file. Rows that are copied from other cached files do not pass through Java.
@@ -59,8 +63,14 @@ public interface CacheDirectory {
      */
     CacheDirectory vouching(String schema, SourceKind kind);
 
-    /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
-    BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns);
+    /** Checks these columns of a file, and then streams its rows within the ranges that pass the sieve, each with its position in its lane. */
+    BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns);
+
+    /** Whether its name says that its rows are in the order of their lanes and positions. */
+ boolean isSorted(DataFile file);
+
+ /** For every row of a file, its lane and its position, as two columns. */
+    BatchReader readPlaces(DataFile file);
 
     /**
      * All the rows of a file, for a hand-off.

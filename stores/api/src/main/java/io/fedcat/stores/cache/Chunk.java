@@ -9,14 +9,19 @@ import java.util.stream.IntStream;
  *
  * @param ranges the positions whose rows it has, each with a revision at which the lane showed exactly those rows
  * @param positions how many positions those ranges have
+ * @param sieve which of them count, as of those revisions
  */
-record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges, long positions) {
+record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges, long positions, Sieve sieve) {
     Chunk {
         ranges = List.copyOf(ranges);
     }
 
     Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges) {
-        this(file, schema, ranges, LaneRanges.positions(ranges));
+        this(file, schema, ranges, Sieve.ALL);
+    }
+
+    Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges, Sieve sieve) {
+        this(file, schema, ranges, LaneRanges.positions(ranges), sieve);
     }
 
     long positionsPerLane() {

@@ -10,11 +10,15 @@ public record Cover(List<Piece> pieces, List<Gap> gaps) {
      *
      * @param source the name of the log or row store
      * @param ranges with the cut's revisions, so that the store can be read instead
-     * @param whole whether the file has no other rows, so that any reader of Parquet may read all of it
+     * @param whole whether any reader of Parquet may read all of the file, less the {@link HiddenRows} of its sieve
      */
-    public record Piece(String source, CachedFile file, List<LaneRange> ranges, boolean whole) {
+    public record Piece(String source, CachedFile file, List<LaneRange> ranges, boolean whole, Sieve sieve) {
         public Piece {
             ranges = List.copyOf(ranges);
+        }
+
+        Piece with(Sieve other) {
+            return new Piece(source, file, ranges, whole, other);
         }
     }
 

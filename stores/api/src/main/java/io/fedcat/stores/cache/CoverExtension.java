@@ -1,8 +1,8 @@
 package io.fedcat.stores.cache;
 
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -10,7 +10,9 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -84,8 +86,11 @@ public final class CoverExtension {
         List<Cover.Piece> shown = pieces.stream()
                 .filter(piece -> piece.ranges().stream().anyMatch(range -> range.to() > start.get(range.lane())))
                 .toList();
-        if (shown.stream().flatMap(piece -> piece.ranges().stream()).anyMatch(range -> range.from() < start.get(range.lane()))) {
-            throw new StoreException("expected a hand-off to take whole files of '%s'; found one cut".formatted(log.name()));
+        if (shown.stream()
+                .flatMap(piece -> piece.ranges().stream())
+                .anyMatch(range -> range.from() < start.get(range.lane()))) {
+            throw new StoreException(
+                    "expected a hand-off to take whole files of '%s'; found one cut".formatted(log.name()));
         }
         return shown;
     }
@@ -97,35 +102,55 @@ public final class CoverExtension {
         write(log, missing, written);
     }
 
-    /** Adds the new rows, and replaces each file that has a corrected or deleted one. Their writers have mostly left those files already. */
+    /**
+     * Adds the new rows. A file with a corrected or deleted one gets holes, if there are patches for them, and is else replaced. Their
+     * writers have mostly left those files already.
+     */
     private void addRows(
             Source rows,
             List<Cover.Piece> pieces,
             List<Cover.Piece> kept,
             List<CompletableFuture<Cover.Piece>> written) {
-        LaneRanges corrected = new LaneRanges(changedRows(rows, pieces));
+        Positions corrected = changedRows(rows, pieces);
+        Patches newPatches = corrected.isEmpty()
+                ? Patches.NONE
+                : stores.cache(later).patches(later, rows).filling(corrected);
+        Positions unpatched = corrected.minus(newPatches.positions());
         List<LaneRange> wanted = new ArrayList<>(appended(rows).toList());
-        List<Outdated> outdated = new ArrayList<>();
+        List<Cover.Piece> next = new ArrayList<>();
+        List<Cover.Piece> outdated = new ArrayList<>();
         for (Cover.Piece piece : pieces) {
-            List<LaneRange> stale = corrected.isEmpty() ? List.of() : corrected.take(piece.ranges());
-            if (stale.isEmpty()) {
-                kept.add(piece);
+            Positions named = piece.sieve().positions();
+            if (piece.sieve().isPatch()) {
+                next.add(piece.with(piece.sieve().narrowedTo(named.minus(corrected))));
+                continue;
+            }
+            Cover.Piece holed = piece.with(Sieve.withHoles(named.plus(corrected.within(piece.ranges()))));
+            if (unpatched.within(piece.ranges()).isEmpty()) {
+                next.add(holed);
             } else {
-                outdated.add(new Outdated(piece, stale));
+                outdated.add(holed);
                 piece.ranges().forEach(range -> wanted.add(asOfNow(rows, range.lane(), range.from(), range.to())));
             }
         }
         LaneRanges missing = new LaneRanges(wanted);
-        kept.addAll(stores.cache(later).takeWholeFiles(later, rows, missing));
+        List<Cover.Piece> found = stores.cache(later).takeWholeFiles(later, rows, missing);
+        next.addAll(found);
+        newPatches.pieces().forEach(next::add);
+        kept.addAll(
+                corrected.isEmpty()
+                                && found.stream()
+                                        .allMatch(piece -> piece.sieve().isAll())
+                        ? next
+                        : withEachHoleFilledOnce(rows, next));
         long copied = 0;
-        for (Outdated file : outdated) {
-            List<LaneRange> ranges = missing.take(file.piece.ranges());
+        for (Cover.Piece file : outdated) {
+            List<LaneRange> ranges = missing.take(file.ranges());
             copied += LaneRanges.positions(ranges);
             requireFew(copied);
             if (LaneRanges.positions(ranges) > FEW_POSITIONS) {
-                LaneRanges unchanged = new LaneRanges(ranges);
-                List<LaneRange> fresh = unchanged.take(file.stale);
-                CacheDirectory.Selection rest = new CacheDirectory.Selection(file.piece.file(), unchanged.toList());
+                CacheDirectory.Selection rest = new CacheDirectory.Selection(file.file(), ranges, file.sieve());
+                List<LaneRange> fresh = new Sieve(Sieve.Kind.PATCH, file.sieve().holes()).applyTo(ranges);
                 written.add(start(() -> write(rows, List.of(rest), fresh, ranges)));
             } else if (!ranges.isEmpty()) {
                 written.add(start(() -> write(rows, List.of(), ranges, ranges)));
@@ -134,12 +159,33 @@ public final class CoverExtension {
         write(rows, missing, written);
     }
 
-    private record Outdated(Cover.Piece piece, List<LaneRange> stale) {}
+    /** A patch may be among the pieces twice, and may have rows for a file that has been replaced. */
+    private List<Cover.Piece> withEachHoleFilledOnce(Source rows, List<Cover.Piece> pieces) {
+        Map<CachedFile, Sieve> sieves = new LinkedHashMap<>();
+        pieces.stream()
+                .filter(piece -> piece.sieve().isPatch())
+                .forEach(patch -> sieves.merge(
+                        patch.file(),
+                        patch.sieve(),
+                        (one, other) -> new Sieve(
+                                Sieve.Kind.PART_OF_PATCH, one.positions().plus(other.positions()))));
+        ChunkSchema schema = ChunkSchema.of(later, rows, TableCache.requireHome(later));
+        List<Chunk> patches = new ArrayList<>();
+        sieves.forEach((file, sieve) ->
+                patches.add(new Chunk(file, schema, sieve.positions().hull(rows.lanes()::revisionOf), sieve)));
+        return Stream.concat(
+                        pieces.stream().filter(piece -> !piece.sieve().isPatch()),
+                        new Patches(patches)
+                                .filling(Positions.union(pieces.stream()
+                                        .map(piece -> piece.sieve().holes())))
+                                .pieces())
+                .toList();
+    }
 
-    private List<LaneRange> changedRows(Source rows, List<Cover.Piece> pieces) {
+    private Positions changedRows(Source rows, List<Cover.Piece> pieces) {
         LaneBounds before = boundsBefore(rows);
         if (before.revision().equals(rows.lanes().revision())) {
-            return List.of();
+            return Positions.NONE;
         }
         TableCache cache = stores.cache(later);
         // The heads tell the differences.
@@ -148,16 +194,14 @@ public final class CoverExtension {
         pieces.stream()
                 .flatMap(piece -> piece.ranges().stream())
                 .forEach(range -> first[range.lane()] = Math.min(first[range.lane()], range.from()));
-        List<CompletableFuture<Stream<LaneRange>>> lanes = IntStream.range(0, first.length)
+        List<CompletableFuture<Positions>> lanes = IntStream.range(0, first.length)
                 .filter(lane -> before.revisionOf(lane) != rows.lanes().revisionOf(lane))
                 .mapToObj(lane -> asOfNow(rows, lane, first[lane], before.end().get(lane)))
                 .filter(covered -> covered.length() > 0)
-                .map(covered ->
-                        start(() -> cache.differences(later, rows, covered, before.revisionOf(covered.lane())).stream()
-                                .distinct()
-                                .map(position -> asOfNow(rows, covered.lane(), position, position + 1))))
+                .map(covered -> start(() -> Positions.of(
+                        covered.lane(), cache.differences(later, rows, covered, before.revisionOf(covered.lane())))))
                 .toList();
-        return lanes.stream().flatMap(Futures::await).toList();
+        return Positions.union(lanes.stream().map(Futures::await));
     }
 
     private void write(Source source, LaneRanges missing, List<CompletableFuture<Cover.Piece>> written) {
@@ -176,7 +220,7 @@ public final class CoverExtension {
                 copied,
                 fresh,
                 stores.lanes(later, source).prefetch(fresh, Projection.all(later, source)));
-        return new Cover.Piece(source.name(), file, all, true);
+        return new Cover.Piece(source.name(), file, all, true, Sieve.ALL);
     }
 
     private LaneRanges appended(Source source) {

@@ -107,6 +107,12 @@ final class FoundRevisions {
                 .collect(Collectors.toSet());
     }
 
+    boolean hasSeenPatchOf(String source) {
+        return seen.entrySet().stream()
+                .anyMatch(each -> each.getKey().source.equals(source)
+                        && CacheCodec.haveSieves(each.getValue().head.segments()));
+    }
+
     Set<String> youngFiles() {
         return seen.values().stream()
                 .filter(each -> !each.isOlderThan(YOUNG_FOR))
@@ -132,7 +138,7 @@ final class FoundRevisions {
                 .mapToDouble(lane -> Math.max(0, shown.end().get(lane) - ends[lane]))
                 .sum();
         boolean isBusy = busySources().contains(rows.name());
-        if (!isBusy && unindexed < (everTried.contains(rows.name()) ? WORTH_A_REQUEST : 1)) {
+        if (!isBusy && !RowSegments.isLarge(rows) && unindexed < (everTried.contains(rows.name()) ? WORTH_A_REQUEST : 1)) {
             return List.of();
         }
         everTried.add(rows.name());

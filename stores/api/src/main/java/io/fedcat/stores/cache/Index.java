@@ -28,6 +28,9 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
     /** From format level 12 on. */
     private static final int WITH_PAGES = 2;
 
+    /** Is added to either, from format level 13 on. */
+    private static final int WITH_SIEVES = 2;
+
     /** Each writer may have one index that it has not finished writing. */
     private static final int MAX_TRIED = 8;
 
@@ -47,17 +50,20 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
      */
     static Optional<Index> read(CacheDirectory directory, String name, Index known) {
         byte[] bytes = directory.readIndex(name);
-        return CacheCodec.opened(bytes, FORMAT)
-                .map(in -> new Index(name, CacheCodec.readChunks(in, directory), List.of()))
-                .or(() -> CacheCodec.opened(bytes, WITH_PAGES).map(in -> readWithPages(in, directory, name, known)));
+        return CacheCodec.opened(bytes, FORMAT, FORMAT + WITH_SIEVES)
+                .map(in -> new Index(name, CacheCodec.readSieves(in, CacheCodec.readChunks(in, directory)), List.of()))
+                .or(() -> CacheCodec.opened(bytes, WITH_PAGES, WITH_PAGES + WITH_SIEVES)
+                        .map(in -> readWithPages(in, directory, name, known)));
     }
 
     /** @param mayPage whether readers know pages. It is asked only if the list is long. */
     static Index write(
             CacheDirectory directory, long version, List<Chunk> chunks, Index earlier, BooleanSupplier mayPage) {
+        int sieves = CacheCodec.haveSieves(chunks) ? WITH_SIEVES : 0;
         if (chunks.size() < 2 * IndexPage.CHUNKS || (earlier.pages.isEmpty() && !mayPage.getAsBoolean())) {
-            ByteWriter out = new ByteWriter().number(FORMAT);
+            ByteWriter out = new ByteWriter().number(FORMAT + sieves);
             CacheCodec.writeChunks(out, chunks);
+            CacheCodec.writeSieves(out, chunks);
             return new Index(directory.writeIndex(version, CacheCodec.sealed(out)), chunks, List.of());
         }
         LaneRevisions revisions = LaneRevisions.of(chunks);
@@ -84,11 +90,12 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
             alive.add(page.chunksIn(unpaged, revisions));
             some.forEach(chunk -> unpaged.remove(chunk.file().name()));
         }
-        ByteWriter out = new ByteWriter().number(WITH_PAGES);
+        ByteWriter out = new ByteWriter().number(WITH_PAGES + sieves);
         CacheCodec.writeChunks(out, List.copyOf(unpaged.values()));
         revisions.write(out);
         out.list(pages, (same, page) -> same.text(page.name()));
         alive.forEach(bits -> out.bytes(bits.toByteArray()));
+        CacheCodec.writeSieves(out, chunks);
         return new Index(directory.writeIndex(version, CacheCodec.sealed(out)), chunks, pages);
     }
 
@@ -112,6 +119,6 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
                     .filter(i -> i < page.chunks().size())
                     .forEach(i -> chunks.add(revisions.givenTo(page.chunks().get(i))));
         }
-        return new Index(name, chunks, pages);
+        return new Index(name, CacheCodec.readSieves(in, chunks), pages);
     }
 }

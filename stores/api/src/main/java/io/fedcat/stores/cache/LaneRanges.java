@@ -89,7 +89,7 @@ public final class LaneRanges {
     }
 
     /** In the order of lanes, and then of positions. */
-    List<LaneRange> toList() {
+    public List<LaneRange> toList() {
         return lanes.stream().flatMap(lane -> lane.values().stream()).toList();
     }
 

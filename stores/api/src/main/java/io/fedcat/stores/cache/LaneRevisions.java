@@ -58,7 +58,7 @@ final class LaneRevisions {
                 .map(range -> new LaneRange(
                         range.lane(), range.from(), range.to(), revisions.getOrDefault(laneOf(chunk, range), 0L)))
                 .toList();
-        return new Chunk(chunk.file(), chunk.schema(), ranges, chunk.positions());
+        return new Chunk(chunk.file(), chunk.schema(), ranges, chunk.positions(), chunk.sieve());
     }
 
     private static Lane laneOf(Chunk chunk, LaneRange range) {

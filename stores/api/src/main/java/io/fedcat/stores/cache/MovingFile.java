@@ -9,6 +9,7 @@ import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.BatchReader;
 import java.util.List;
+
 /** A cached file that a hand-off means to take. Unless a {@link Voucher} bears its index out, the same rows are read from their store. */
 public final class MovingFile {
     private final Stores stores;
@@ -24,7 +25,7 @@ public final class MovingFile {
         this.table = table;
         this.source = table.source(piece.source());
         this.piece = piece;
-        this.needsVoucher = level.has(FormatLevel.LEVEL_13);
+        this.needsVoucher = level.has(FormatLevel.LEVEL_13) || !piece.sieve().isAll();
     }
 
     public CachedFile file() {
@@ -35,13 +36,20 @@ public final class MovingFile {
         return piece.ranges();
     }
 
+    public boolean isOfRowStore() {
+        return source.kind() == SourceKind.ROWS;
+    }
+
     public boolean needsVoucher() {
         return needsVoucher;
     }
 
     /** Whether a file with this voucher has exactly the rows that the cut shows in the ranges. */
     public boolean accepts(Voucher voucher) {
-        return voucher.schema().equals(ChunkSchema.of(table, source, TableCache.requireHome(table)).identity())
+        return piece.sieve().isAll()
+                && voucher.schema()
+                        .equals(ChunkSchema.of(table, source, TableCache.requireHome(table))
+                                .identity())
                 && voucher.isOfExactly(ranges())
                 && (source.kind() == SourceKind.LOG
                         || EachLane.map(ranges(), stores.rows(table, source)::writesIn).stream()

@@ -1,6 +1,7 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.error.StoreException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -43,13 +44,41 @@ final class RenderPlan {
             this(copied, fresh, false);
         }
 
+        /** The same file, with the rows that some patches have for the holes of those that it copies. */
+        Job filledFrom(Patches patches) {
+            Positions holes = Positions.union(
+                    copied.stream().map(selection -> selection.sieve().holes()));
+            return holes.isEmpty()
+                    ? this
+                    : new Job(
+                            Stream.concat(copied.stream(), patches.filling(holes).selections().stream())
+                                    .toList(),
+                            fresh);
+        }
+
+        /** A file that is made only of patches is a patch. */
+        Chunk chunkOf(CachedFile file, ChunkSchema schema, Source source) {
+            List<LaneRange> ranges = ranges();
+            if (!ranges.isEmpty()) {
+                return new Chunk(file, schema, ranges);
+            }
+            Positions all =
+                    Positions.union(copied.stream().map(patch -> patch.sieve().positions()));
+            return new Chunk(file, schema, all.hull(source.lanes()::revisionOf), new Sieve(Sieve.Kind.PATCH, all));
+        }
+
         List<LaneRange> ranges() {
-            Stream<LaneRange> cached = copied.stream().flatMap(selection -> selection.ranges().stream());
+            Stream<LaneRange> cached = copied.stream()
+                    .filter(selection -> !selection.sieve().isPatch())
+                    .flatMap(selection -> selection.ranges().stream());
             return new LaneRanges(Stream.concat(cached, fresh.stream()).toList()).toList();
         }
 
-        /** The same file, with the rows of a damaged file taken from the store. */
+        /** The same file, with the rows of a damaged file taken from the store. A merge of patches is given up. */
         Job withoutFile(String name) {
+            if (!copied.stream().allMatch(selection -> selection.sieve().isAll())) {
+                return new Job(List.of(), ranges());
+            }
             Map<Boolean, List<CacheDirectory.Selection>> byDamage = copied.stream()
                     .collect(Collectors.partitioningBy(
                             selection -> selection.file().name().equals(name)));
@@ -97,9 +126,7 @@ final class RenderPlan {
         for (SourceCover.Use use : cover.uses()) {
             if (!use.isWhole()) {
                 // Gaps within the file's own ranges are corrected rows, which go back among their neighbours.
-                jobs.add(new Job(
-                        List.of(new CacheDirectory.Selection(use.chunk().file(), use.ranges())),
-                        gaps.take(use.chunk().ranges())));
+                jobs.add(new Job(List.of(use.selection()), gaps.take(use.chunk().ranges())));
             }
         }
         Stream<Job> backlog = takeBacklog(gaps);
@@ -199,7 +226,7 @@ final class RenderPlan {
             for (SourceCover.Use use : tier) {
                 List<LaneRange> ranges = wanted.take(use.ranges());
                 if (!ranges.isEmpty()) {
-                    copied.add(new CacheDirectory.Selection(use.chunk().file(), ranges));
+                    copied.add(use.narrowedTo(ranges).selection());
                 }
             }
             return new Job(copied, List.of());

@@ -1,6 +1,5 @@
 package io.fedcat.stores.cache;
 
-import java.util.function.BooleanSupplier;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -19,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -94,7 +94,7 @@ final class Rendering {
         AtomicBoolean failed = new AtomicBoolean();
         // The executor takes a job only when it has a thread for it, so few are started after one has failed.
         while (jobs.hasNext() && started.size() < maxJobs && !failed.get()) {
-            RenderPlan.Job job = jobs.next();
+            RenderPlan.Job job = jobs.next().filledFrom(cover.patches());
             // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's
             // spread.
             Executor writers = jobs.hasNext() ? shared : stores.executor(shared);
@@ -109,16 +109,21 @@ final class Rendering {
 
         LaneRanges uncovered = LaneRanges.shownBy(source);
         List<SourceCover.Use> uses = new ArrayList<>();
+        List<Chunk> patches = new ArrayList<>();
         started.stream()
                 .filter(job -> !job.isCompletedExceptionally())
                 .flatMap(job -> job.join().stream())
                 .forEach(written -> {
-                    Chunk chunk =
-                            new Chunk(written.file(), schema, written.job().ranges());
+                    Chunk chunk = written.job().chunkOf(written.file(), schema, source);
                     known.add(chunk);
+                    files++;
+                    if (chunk.sieve().isPatch()) {
+                        patches.add(chunk);
+                        copied += chunk.sieve().positions().size();
+                        return;
+                    }
                     uses.add(new SourceCover.Use(chunk, uncovered.take(chunk.ranges())));
                     long fresh = LaneRanges.positions(written.job().fresh());
-                    files++;
                     decoded += fresh;
                     copied += chunk.positions() - fresh;
                 });
@@ -127,16 +132,18 @@ final class Rendering {
         for (SourceCover.Use earlier : cover.uses()) {
             List<LaneRange> left = uncovered.take(earlier.ranges());
             if (!left.isEmpty()) {
-                uses.add(new SourceCover.Use(earlier.chunk(), left));
+                uses.add(earlier.narrowedTo(left));
             }
         }
-        return new SourceCover(source, uses, uncovered.toList());
+        patches.addAll(cover.patches().all());
+        return SourceCover.of(source, uses, new Patches(patches), uncovered.toList());
     }
 
     private record Written(RenderPlan.Job job, CachedFile file) {}
 
     /** Takes the rows of a damaged file from the store instead. Empty if the job had nothing but misfits. */
-    private Optional<Written> write(CacheDirectory directory, Source source, RenderPlan.Job planned, Set<String> damaged) {
+    private Optional<Written> write(
+            CacheDirectory directory, Source source, RenderPlan.Job planned, Set<String> damaged) {
         Projection columns = Projection.all(table, home);
         RenderPlan.Job job = planned;
         int skipped = 0;

@@ -1,15 +1,13 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.FormatLevel;
-import io.fedcat.stores.row.BatchReader;
-import java.util.function.Function;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Revision;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +17,18 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Puts one write of a row store into the cache before its commit: the new rows as segments, a replacement for each small file that has
- * a corrected row, and then the {@link RevisionHead}. No reader of the next cut then needs the row store.
+ * Puts one write of a row store into the cache before its commit: the new rows as segments, the corrected rows in replacements of
+ * small files or else in a patch, and then the {@link RevisionHead}. No reader of the next cut then needs the row store.
  */
 final class RevisionWriter {
-    /** A correction copies so many rows at most, since other writers wait for it. Larger files are left to a renderer. */
+    /** A correction copies so many rows at most, since other writers wait for it.  */
     private static final long COPIED_PER_CORRECTION = 16;
 
-    private static final long ALWAYS_COPIED = 32_768;
+    static final long ALWAYS_COPIED = 32_768;
 
     /** Not the renderer's, since a commit waits for these. */
     private static final Executor WRITERS = new SharedThreads("cache-revision-writer", 16);
@@ -58,14 +58,14 @@ final class RevisionWriter {
         }
     }
 
-    void write() {
+    void write(boolean prefersPatch) {
         long began = System.nanoTime();
         List<LaneRange> added = lanes.values().stream().map(StagedRows::added).toList();
         List<CompletableFuture<Chunk>> files = new ArrayList<>();
         new LaneRanges(added)
                 .batches(RenderPlan.MAX_POSITIONS)
                 .forEach(ranges -> files.add(CompletableFuture.supplyAsync(() -> writeAdded(ranges), WRITERS)));
-        smallCorrectedFiles().forEach(use -> files.add(CompletableFuture.supplyAsync(() -> replace(use), WRITERS)));
+        forCorrections(prefersPatch).forEach(file -> files.add(CompletableFuture.supplyAsync(file, WRITERS)));
         RevisionHead head =
                 new RevisionHead(steps, files.stream().map(Futures::await).toList());
         if (System.nanoTime() - began < SegmentWriter.LISTED_FOR.toNanos()) {
@@ -77,61 +77,62 @@ final class RevisionWriter {
         }
     }
 
-    private List<SourceCover.Use> smallCorrectedFiles() {
-        long corrections = steps.values().stream()
-                .mapToLong(step -> step.corrected().size())
-                .sum();
-        if (corrections == 0) {
+    /** Whole files are quickest to read. Below level 13, those that are too large to replace are left to a renderer. */
+    private List<Supplier<Chunk>> forCorrections(boolean prefersPatch) {
+        Positions corrected = Positions.union(steps.entrySet().stream()
+                .map(lane -> Positions.of(lane.getKey(), lane.getValue().corrected())));
+        if (corrected.isEmpty()) {
             return List.of();
         }
-        AtomicLong room = new AtomicLong(Math.max(ALWAYS_COPIED, COPIED_PER_CORRECTION * corrections));
-        return cache.choose(table, source, cache.find(table)).uses().stream()
-                .filter(use -> use.isWhole()
-                        && use.ranges().stream()
-                                .anyMatch(range -> !correctedIn(range).isEmpty()))
+        List<SourceCover.Use> touched = cache.choose(table, source, cache.find(table)).uses().stream()
+                .filter(use -> !corrected.within(use.ranges()).isEmpty())
+                .toList();
+        AtomicLong room = new AtomicLong(Math.max(ALWAYS_COPIED, COPIED_PER_CORRECTION * corrected.size()));
+        List<Supplier<Chunk>> replacements = touched.stream()
+                .filter(use -> use.isWhole() && use.sieve().isAll())
                 .sorted(Comparator.comparingLong(use -> use.chunk().positions()))
                 .takeWhile(use -> room.addAndGet(-use.chunk().positions()) >= 0)
+                .<Supplier<Chunk>>map(use -> () -> replace(use, corrected))
                 .toList();
+        return (prefersPatch || replacements.size() < touched.size()) && hasLevel13()
+                ? List.of(() -> writePatch(corrected))
+                : replacements;
     }
 
-    private List<Long> correctedIn(LaneRange range) {
-        RevisionHead.Step step = steps.get(range.lane());
-        return step == null
-                ? List.of()
-                : step.corrected()
-                        .subList(placeOf(range.from(), step.corrected()), placeOf(range.to(), step.corrected()));
+    private boolean hasLevel13() {
+        return lanes.firstEntry().getValue().revision().level().has(FormatLevel.LEVEL_13);
     }
 
-    private static int placeOf(long position, List<Long> sorted) {
-        int found = Collections.binarySearch(sorted, position);
-        return found < 0 ? -found - 1 : found;
+    private Chunk writePatch(Positions corrected) {
+        List<LaneRange> ranges =
+                corrected.hull(lane -> 0).stream().map(this::afterCommit).toList();
+        CachedFile file = directory.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges));
+        return new Chunk(file, schema, ranges, new Sieve(Sieve.Kind.PATCH, corrected));
     }
 
-    private Chunk replace(SourceCover.Use use) {
-        LaneRanges unchanged = new LaneRanges(use.ranges());
-        use.ranges()
-                .forEach(range -> unchanged.take(correctedIn(range).stream()
-                        .map(position -> LaneRange.of(range.lane(), position, position + 1))
-                        .toList()));
+    private Chunk replace(SourceCover.Use use, Positions corrected) {
         CachedFile file = directory.write(
                 table.changedAt(),
                 columns,
-                List.of(new CacheDirectory.Selection(use.chunk().file(), unchanged.toList())),
+                List.of(new CacheDirectory.Selection(use.chunk().file(), use.ranges(), Sieve.withHoles(corrected))),
                 lanes.values().stream().map(StagedRows::added).toList(),
                 stagedWithin(use.ranges()));
-        return new Chunk(file, schema, use.ranges().stream().map(this::afterCommit).toList());
+        return new Chunk(
+                file, schema, use.ranges().stream().map(this::afterCommit).toList());
     }
 
     /** Only new rows get a voucher. If they are never committed, the store shows later ones in their place, but not so for a correction. */
     private Chunk writeAdded(List<LaneRange> ranges) {
-        boolean vouches = lanes.firstEntry().getValue().revision().level().has(FormatLevel.LEVEL_13);
-        CacheDirectory files = vouches ? directory.vouching(schema.identity(), source.kind()) : directory;
-        return new Chunk(files.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges)), schema, ranges);
+        CacheDirectory files = hasLevel13() ? directory.vouching(schema.identity(), source.kind()) : directory;
+        return new Chunk(
+                files.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges)), schema, ranges);
     }
 
     private Function<LaneRange, BatchReader> stagedWithin(List<LaneRange> ranges) {
         LaneRanges wanted = new LaneRanges(ranges);
-        return lane -> new DecodedRange(lane, Objects.requireNonNull(lanes.get(lane.lane())).within(wanted)).reader();
+        return lane -> new DecodedRange(
+                        lane, Objects.requireNonNull(lanes.get(lane.lane())).within(wanted))
+                .reader();
     }
 
     private LaneRange afterCommit(LaneRange range) {

@@ -1,5 +1,7 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.change.LaneRange;
+import java.util.stream.IntStream;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
@@ -13,6 +15,9 @@ final class RowSegments {
     private static final System.Logger LOG = System.getLogger(RowSegments.class.getName());
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    /** Busy cores are no reason to give up, since every reader would then give them more work. */
+    private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(5_000);
+
     private static final Duration REST = Duration.ofSeconds(10);
 
     /** A store that grows so fast gets a head for small writes too, since one write without it sends every reader to the store. */
@@ -31,6 +36,11 @@ final class RowSegments {
         this.cache = cache;
     }
 
+    /** Whether it may have files that are too large to copy for a correction. */
+    static boolean isLarge(Source rows) {
+        return IntStream.range(0, rows.lanes().count()).mapToDouble(lane -> LaneRange.shownBy(rows, lane).length()).sum() > RevisionWriter.ALWAYS_COPIED;
+    }
+
     /** It goes by the cuts of this process's earlier writes, and so costs no request. */
     boolean isBusy(Source rows) {
         double positions =
@@ -44,18 +54,17 @@ final class RowSegments {
                 .busy;
     }
 
-    void offer(Table table, Source rows, List<StagedRows> staged) {
+    void offer(Table table, Source rows, List<StagedRows> staged, boolean prefersPatch) {
         if (System.nanoTime() - failedAtNanos < REST.toNanos()) {
             return;
         }
         try {
             requests.await(
                     () -> {
-                        new RevisionWriter(cache, table, rows, staged).write();
+                        new RevisionWriter(cache, table, rows, staged).write(prefersPatch);
                         return true;
                     },
-                    PATIENCE,
-                    late -> {});
+                    PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(staged.stream().mapToLong(lane -> lane.added().length()).sum())), late -> {});
         } catch (RuntimeException forARendererToMakeUp) {
             failedAtNanos = System.nanoTime();
             LOG.log(

@@ -1,13 +1,13 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.FormatLevel;
-import java.util.function.Supplier;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +30,8 @@ final class SegmentMerges {
     /** Below level 13, a mover into a row store takes a few lanes at a time, and would cut through every such file. */
     static boolean suit(Table table, Source source, Supplier<FormatLevel> level) {
         return source.kind() == SourceKind.LOG
-                && (!mayFeedRowStore(table, source) || (source.move() != null && level.get().has(FormatLevel.LEVEL_13)));
+                && (!mayFeedRowStore(table, source)
+                        || (source.move() != null && level.get().has(FormatLevel.LEVEL_13)));
     }
 
     private static boolean mayFeedRowStore(Table table, Source log) {
@@ -72,12 +73,7 @@ final class SegmentMerges {
         return merges.stream()
                 .filter(uses -> uses.size() > 1)
                 .map(uses -> new RenderPlan.Job(
-                        uses.stream()
-                                .map(use ->
-                                        new CacheDirectory.Selection(use.chunk().file(), use.ranges()))
-                                .toList(),
-                        List.of(),
-                        true));
+                        uses.stream().map(SourceCover.Use::selection).toList(), List.of(), true));
     }
 
     /** The log shows between {@code leave} and {@code leave + every} of rows, which tells its rate without a clock. */

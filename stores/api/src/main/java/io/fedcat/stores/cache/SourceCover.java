@@ -4,7 +4,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MissingDataException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,38 +11,52 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The chunks that hold the rows of one log or row store in one cut, and the positions that none of them holds. This is the
  * only place that decides whether a cached row may be read.
+ *
+ * @param patches they fill exactly the holes of the uses
  */
-record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
-    /** Corrected rows that are this close together are read from the store as one range. */
-    private static final long NEARBY_POSITIONS = 64;
+record SourceCover(Source source, List<Use> uses, Patches patches, List<LaneRange> gaps) {
 
     /** @param ranges those of the chunk's positions that are to be read from it, with the cut's revisions */
-    record Use(Chunk chunk, List<LaneRange> ranges) {
+    record Use(Chunk chunk, List<LaneRange> ranges, Sieve sieve) {
+        Use(Chunk chunk, List<LaneRange> ranges) {
+            this(chunk, ranges, Sieve.ALL);
+        }
+
+        Use narrowedTo(List<LaneRange> fewer) {
+            return new Use(chunk, fewer, Sieve.withHoles(sieve.holes().within(fewer)));
+        }
+
+        CacheDirectory.Selection selection() {
+            return new CacheDirectory.Selection(chunk.file(), ranges, sieve);
+        }
+
+        Cover.Piece piece() {
+            return new Cover.Piece(chunk.schema().source(), chunk.file(), ranges, isWhole(), sieve);
+        }
+
+        /** It may have holes all the same. */
         boolean isWhole() {
             return LaneRanges.positions(ranges) == chunk.positions();
         }
     }
-
-    private record LaneRevision(int lane, long revision) {}
 
     /** Prefers whole files to parts of files, and large files to small ones. */
     static SourceCover choose(TableCache cache, Table table, Source source, Source home, Collection<Chunk> chunks) {
         List<Use> candidates = sameSchema(table, source, home, chunks);
         // A published record never changes. Only a restore could publish its position again, and that empties the
         // cache.
+        Patches patches = Patches.NONE;
         if (source.kind() == SourceKind.ROWS) {
-            candidates = uncorrected(cache, table, source, candidates);
+            Differences differences = new Differences(cache, table, source, candidates);
+            patches = differences.patchesAmong(candidates);
+            candidates = differences.uncorrected(candidates, patches.positions());
         }
 
         LaneRanges uncovered = LaneRanges.shownBy(source);
@@ -51,7 +64,7 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
         List<Use> others = new ArrayList<>();
         for (Use use : candidates) {
             if (use.isWhole() && use.ranges().stream().allMatch(uncovered::containsAll)) {
-                chosen.add(new Use(use.chunk(), uncovered.take(use.ranges())));
+                chosen.add(new Use(use.chunk(), uncovered.take(use.ranges()), use.sieve()));
             } else {
                 others.add(use);
             }
@@ -60,10 +73,20 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
         for (Use use : uncovered.isEmpty() ? List.<Use>of() : others) {
             List<LaneRange> taken = uncovered.take(use.ranges());
             if (!taken.isEmpty()) {
-                chosen.add(new Use(use.chunk(), taken));
+                chosen.add(use.narrowedTo(taken));
             }
         }
-        return new SourceCover(source, chosen, uncovered.toList());
+        return of(source, chosen, patches, uncovered.toList());
+    }
+
+    /** @param patches enough to fill the holes */
+    static SourceCover of(Source source, List<Use> uses, Patches patches, List<LaneRange> gaps) {
+        return new SourceCover(
+                source,
+                uses,
+                patches.filling(
+                        Positions.union(uses.stream().map(use -> use.sieve().holes()))),
+                gaps);
     }
 
     /** For a plan that is to leave the files at some paths alone. */
@@ -73,11 +96,13 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
                 uses.stream()
                         .filter(use -> !paths.contains(use.chunk().file().path()))
                         .toList(),
+                patches,
                 gaps);
     }
 
     static SourceCover none(Source source) {
-        return new SourceCover(source, List.of(), LaneRanges.shownBy(source).toList());
+        return new SourceCover(
+                source, List.of(), Patches.NONE, LaneRanges.shownBy(source).toList());
     }
 
     static Cover join(List<SourceCover> sources) {
@@ -85,8 +110,8 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
         List<Cover.Gap> gaps = new ArrayList<>();
         for (SourceCover cover : sources) {
             String name = cover.source.name();
-            cover.uses.forEach(
-                    use -> pieces.add(new Cover.Piece(name, use.chunk().file(), use.ranges(), use.isWhole())));
+            cover.uses.forEach(use -> pieces.add(use.piece()));
+            cover.patches.pieces().forEach(pieces::add);
             cover.gaps.forEach(range -> gaps.add(new Cover.Gap(name, range)));
         }
         return new Cover(pieces, gaps);
@@ -97,14 +122,16 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
      * the chunk usable after the row store has collected the revisions at which it was rendered.
      */
     Stream<Chunk> chunks() {
-        return uses.stream()
-                .map(use -> use.isWhole()
-                        ? new Chunk(use.chunk().file(), use.chunk().schema(), use.ranges())
-                        : use.chunk());
+        return Stream.concat(
+                uses.stream()
+                        .map(use -> use.isWhole()
+                                ? new Chunk(use.chunk().file(), use.chunk().schema(), use.ranges(), use.sieve())
+                                : use.chunk()),
+                patches.all().stream());
     }
 
     /** Each chunk's positions that the cut shows, and that read the same under the cut's schema. The largest chunk comes first. */
-    private static List<Use> sameSchema(Table table, Source source, Source home, Collection<Chunk> chunks) {
+    static List<Use> sameSchema(Table table, Source source, Source home, Collection<Chunk> chunks) {
         ChunkSchema schema = ChunkSchema.of(table, source, home);
         IdentityHashMap<ChunkSchema, Optional<List<Integer>>> compared = new IdentityHashMap<>();
         Map<Integer, Map<Integer, Long>> marks = new HashMap<>();
@@ -132,62 +159,10 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
                     ranges.add(usable);
                 }
             }
-            uses.add(new Use(chunk, ranges));
+            uses.add(new Use(chunk, ranges, chunk.sieve()));
         }
         uses.sort(Comparator.comparingLong((Use use) -> -use.chunk().positions())
                 .thenComparing(use -> use.chunk().file().path()));
         return uses;
-    }
-
-    private static List<Use> uncorrected(TableCache cache, Table table, Source source, List<Use> uses) {
-        Map<LaneRevision, Optional<NavigableSet<Long>>> corrected = uses.stream()
-                .flatMap(use -> use.ranges().stream())
-                .map(range -> new LaneRevision(range.lane(), range.revision()))
-                .collect(Collectors.toSet())
-                .parallelStream()
-                .collect(Collectors.toMap(cached -> cached, cached -> corrected(cache, table, source, cached)));
-        return narrow(
-                uses,
-                range -> corrected
-                        .getOrDefault(new LaneRevision(range.lane(), range.revision()), Optional.empty())
-                        .map(positions -> without(range, positions))
-                        .orElse(List.of()));
-    }
-
-    /** Empty if the store cannot tell. */
-    private static Optional<NavigableSet<Long>> corrected(
-            TableCache cache, Table table, Source source, LaneRevision cached) {
-        LaneRange shown = LaneRange.shownBy(source, cached.lane());
-        if (shown.revision() == cached.revision()) {
-            return Optional.of(new TreeSet<>());
-        }
-        try {
-            return Optional.of(new TreeSet<>(cache.differences(table, source, shown, cached.revision())));
-        } catch (MissingDataException e) {
-            return Optional.empty();
-        }
-    }
-
-    private static List<LaneRange> without(LaneRange range, NavigableSet<Long> positions) {
-        List<LaneRange> kept = new ArrayList<>();
-        long from = range.from();
-        for (long position : positions.subSet(range.from(), range.to())) {
-            if (position - from >= (from == range.from() ? 1 : NEARBY_POSITIONS)) {
-                kept.add(range.onFrom(from).upTo(position));
-            }
-            from = position + 1;
-        }
-        if (from < range.to()) {
-            kept.add(range.onFrom(from));
-        }
-        return kept;
-    }
-
-    private static List<Use> narrow(List<Use> uses, Function<LaneRange, List<LaneRange>> keep) {
-        return uses.stream()
-                .map(use -> new Use(
-                        use.chunk(),
-                        use.ranges().stream().map(keep).flatMap(List::stream).toList()))
-                .toList();
     }
 }

@@ -5,7 +5,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
@@ -19,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +61,7 @@ public final class TableCache {
     private final Scrubber scrubberOfRounds = Scrubber.slow();
     private final FoundChunks found = new FoundChunks(UPKEEP);
     private final RowSegments rowSegments = new RowSegments(this);
+    private final PatchPlan patchPlan = new PatchPlan();
     private @Nullable KnownChunks known;
 
     public TableCache(Stores stores) {
@@ -109,7 +110,7 @@ public final class TableCache {
             return TimeOrder.of(choose(table, log, find(table)).uses()).stream()
                     .filter(use ->
                             use.isWhole() && use.chunk().schema().columns().equals(columns))
-                    .map(use -> new Cover.Piece(log.name(), use.chunk().file(), use.ranges(), true))
+                    .map(SourceCover.Use::piece)
                     .toList();
         } catch (StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Moving rows of " + table.name() + " without its cache", e);
@@ -160,14 +161,20 @@ public final class TableCache {
      * Writes what a row store has just staged under one token, so that the cut of its commit is cached already. If that fails or takes long, it is left to a renderer.
      *
      * @param table the cut that the revisions are built on, and whose columns their rows have
+     * @param prefersPatch whether corrected rows go into a patch even if their files are small
      */
-    public void offer(Table table, Source rows, List<StagedRows> staged) {
-        rowSegments.offer(table, rows, staged);
+    public void offer(Table table, Source rows, List<StagedRows> staged, boolean prefersPatch) {
+        rowSegments.offer(table, rows, staged, prefersPatch);
     }
 
     /** Whether even a small write to a row store should be {@linkplain #offer offered}. */
     public boolean isBusy(Source rows) {
         return rowSegments.isBusy(rows);
+    }
+
+    /** Whether even one correction should be, from format level 13 on. */
+    public static boolean needsPatches(Source rows) {
+        return RowSegments.isLarge(rows);
     }
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
@@ -184,7 +191,12 @@ public final class TableCache {
         Set<String> busy = busySources();
         chunks.dropMissingFiles();
         scrub(table, chunks, scrubberOfRounds);
-        Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER, () -> level.get().has(FormatLevel.LEVEL_13));
+        Rendering rendering = new Rendering(
+                stores,
+                table,
+                chunks,
+                Rendering.Purpose.RENDERER,
+                () -> level.get().has(FormatLevel.LEVEL_13));
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
         if (!busy.isEmpty() && rendering.progress().files() > 0) {
@@ -197,8 +209,24 @@ public final class TableCache {
                         ? SegmentMerges.of(table, cover)
                         : RenderPlan.toMerge(cover.without(found.revisions().youngFiles())),
                 Integer.MAX_VALUE);
-        publish(table, chunks, covers, level);
+        publish(table, chunks, tendPatches(rendering, covers, source -> true), level);
         return rendering.progress();
+    }
+
+    /** Does what the {@link PatchPlan} asks for, in the sources of some names. */
+    List<SourceCover> tendPatches(Rendering rendering, List<SourceCover> covers, Predicate<String> wanted) {
+        List<SourceCover> filled = rendering.run(
+                covers,
+                cover -> wanted.test(cover.source().name())
+                        ? patchPlan.toFill(
+                                cover,
+                                found.revisions().hasSeenPatchOf(cover.source().name()))
+                        : Stream.of(),
+                Integer.MAX_VALUE);
+        return rendering.run(
+                filled,
+                cover -> wanted.test(cover.source().name()) ? PatchPlan.toMerge(cover) : Stream.of(),
+                Integer.MAX_VALUE);
     }
 
     private static void publish(
@@ -244,10 +272,7 @@ public final class TableCache {
         Source home = requireHome(table);
         scrubber.findDamaged(
                         chunks.all().stream().map(Chunk::file).toList(),
-                        file -> stores.files(table, home)
-                                .check(
-                                        file.listed(),
-                                        Projection.all(table, home)))
+                        file -> stores.files(table, home).check(file.listed(), Projection.all(table, home)))
                 .forEach(file -> chunks.discard(file.name()));
     }
 
@@ -266,20 +291,30 @@ public final class TableCache {
                 .orElseGet(() -> stores.rows(table, rows).differences(range, otherRevision));
     }
 
-    /** Takes from some positions those for which there are whole files, and gives the files. A cache that fails counts as empty. */
+    /** Takes from some positions those for which there are whole files, and gives the files, with the patches for their holes. A cache that fails counts as empty. */
     List<Cover.Piece> takeWholeFiles(Table table, Source source, LaneRanges wanted) {
         List<Chunk> within = wanted.isEmpty()
                 ? List.of()
                 : findIfItAnswers(table).stream()
                         .filter(chunk -> chunk.schema().source().equals(source.name())
-                                && chunk.ranges().stream().allMatch(wanted::containsAll))
+                                && (chunk.sieve().isPatch()
+                                        || chunk.ranges().stream().allMatch(wanted::containsAll)))
                         .toList();
-        List<Cover.Piece> pieces = choose(table, source, within).uses().stream()
-                .filter(SourceCover.Use::isWhole)
-                .map(use -> new Cover.Piece(source.name(), use.chunk().file(), use.ranges(), true))
+        SourceCover cover = choose(table, source, within);
+        List<SourceCover.Use> whole =
+                cover.uses().stream().filter(SourceCover.Use::isWhole).toList();
+        whole.forEach(use -> wanted.take(use.ranges()));
+        return SourceCover.join(List.of(SourceCover.of(source, whole, cover.patches(), List.of())))
+                .pieces();
+    }
+
+    /** All the patches that hold rows as a cut shows them. A cache that fails counts as empty. */
+    Patches patches(Table table, Source rows) {
+        List<Chunk> all = findIfItAnswers(table).stream()
+                .filter(chunk -> chunk.sieve().isPatch())
                 .toList();
-        pieces.forEach(piece -> wanted.take(piece.ranges()));
-        return pieces;
+        List<SourceCover.Use> usable = SourceCover.sameSchema(table, rows, requireHome(table), all);
+        return new Differences(this, table, rows, usable).patchesAmong(usable);
     }
 
     private KnownChunks known(Table table) {

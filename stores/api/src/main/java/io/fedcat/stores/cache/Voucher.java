@@ -1,6 +1,5 @@
 package io.fedcat.stores.cache;
 
-import io.fedcat.model.Limits;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+
 /**
  * What a worker has signed in a cached file: that it has exactly the rows of these positions. Indexes and heads say the same, but whoever
  * may write to the cache can forge those, so a hand-off goes by this. See journal/decisions/vouchers.md.
@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public record Voucher(String schema, List<LaneRange> ranges) {
     /** Besides one for each lane. A file with more was made of tiny writes, and a store that is so quiet can be read again. */
- private static final int MOST_RANGES = 8192;
+    private static final int MOST_RANGES = 8192;
 
     public Voucher {
         Deque<LaneRange> joined = new ArrayDeque<>();
@@ -28,8 +28,15 @@ public record Voucher(String schema, List<LaneRange> ranges) {
                 .sorted(Comparator.comparingInt(LaneRange::lane).thenComparingLong(LaneRange::from))
                 .forEach(range -> {
                     LaneRange last = joined.peekLast();
-                    boolean goesOn = last != null && last.lane() == range.lane() && last.to() == range.from() && last.revision() == range.revision();
-                    joined.add(goesOn ? new LaneRange(range.lane(), joined.removeLast().from(), range.to(), range.revision()) : range);
+                    boolean goesOn = last != null
+                            && last.lane() == range.lane()
+                            && last.to() == range.from()
+                            && last.revision() == range.revision();
+                    joined.add(
+                            goesOn
+                                    ? new LaneRange(
+                                            range.lane(), joined.removeLast().from(), range.to(), range.revision())
+                                    : range);
                 });
         ranges = List.copyOf(joined);
     }
@@ -41,9 +48,17 @@ public record Voucher(String schema, List<LaneRange> ranges) {
 
     /** It is empty if the voucher is not worth its length. */
     public Optional<byte[]> encode() {
-        return ranges.size() > MOST_RANGES + ranges.stream().mapToInt(LaneRange::lane).distinct().count()
+        return ranges.size()
+                        > MOST_RANGES
+                                + ranges.stream()
+                                        .mapToInt(LaneRange::lane)
+                                        .distinct()
+                                        .count()
                 ? Optional.empty()
-                : Optional.of(new ByteWriter().text(schema).list(ranges, CacheCodec::writeRange).toArray());
+                : Optional.of(new ByteWriter()
+                        .text(schema)
+                        .list(ranges, CacheCodec::writeRange)
+                        .toArray());
     }
 
     /** Some positions with this voucher's revisions, or empty unless it has them all. */
@@ -51,13 +66,17 @@ public record Voucher(String schema, List<LaneRange> ranges) {
         LaneRanges wanted = new LaneRanges(positions);
         List<LaneRange> found = new ArrayList<>();
         for (LaneRange range : ranges) {
-            wanted.take(List.of(range)).forEach(part -> found.add(range.onFrom(part.from()).upTo(part.to())));
+            wanted.take(List.of(range))
+                    .forEach(part -> found.add(range.onFrom(part.from()).upTo(part.to())));
         }
-        return LaneRanges.positions(found) == LaneRanges.positions(positions) && wanted.isEmpty() ? Optional.of(found) : Optional.empty();
+        return LaneRanges.positions(found) == LaneRanges.positions(positions) && wanted.isEmpty()
+                ? Optional.of(found)
+                : Optional.empty();
     }
 
     boolean isOfExactly(List<LaneRange> positions) {
-        return LaneRanges.positions(ranges) == LaneRanges.positions(positions) && at(positions).isPresent();
+        return LaneRanges.positions(ranges) == LaneRanges.positions(positions)
+                && at(positions).isPresent();
     }
 
     /** @param write as {@link io.fedcat.stores.RowStore#writesIn} gives them */

@@ -106,11 +106,11 @@ final class WholeFiles {
             Set<String> busy = cache.busySources();
             KnownChunks merged = new KnownChunks(directory);
             merging = inBackground(table, () -> {
-                List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP, () -> false)
-                        .run(
-                                covers,
-                                cover -> busy.contains(cover.source().name()) ? Stream.of() : RenderPlan.toMerge(cover),
-                                Integer.MAX_VALUE);
+                Rendering rendering = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP, () -> false);
+                List<SourceCover> after = rendering.run(
+                        cache.tendPatches(rendering, covers, source -> !busy.contains(source)),
+                        cover -> busy.contains(cover.source().name()) ? Stream.of() : RenderPlan.toMerge(cover),
+                        Integer.MAX_VALUE);
                 Set<String> replaced = fileNames(covers);
                 replaced.removeAll(fileNames(after));
                 synchronized (this) {

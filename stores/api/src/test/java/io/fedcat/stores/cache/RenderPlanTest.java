@@ -103,7 +103,8 @@ class RenderPlanTest {
             maxFiles = Math.max(maxFiles, chunks.size());
             if (round % 4 == 0) {
                 assertThat(RenderPlan.toComplete(cover(table))).isEmpty();
-                follow(table, SegmentMerges::of);
+                Table cut = table;
+                follow(cut, cover -> SegmentMerges.of(cut, cover));
             }
             if (round % (4 * HAND_OFF_EVERY) == 0) {
                 long old = Math.max(0, end[0] - 4L * leave * perRound);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.io.FileIO;
+
 /** A cached file on its way to the store. It keeps track of whether all of its rows can be vouched for. */
 final class CachedDraft implements AutoCloseable {
     /** @param schema see {@link Voucher#schema} */
@@ -35,7 +36,9 @@ final class CachedDraft implements AutoCloseable {
         this.fields = FileField.ofCached(columns);
         this.draft = new Draft(io, fields, path);
         this.vouching = wanted;
-        wanted.ifPresent(own -> draft.sign(own.signers.signer(prefix), () -> vouching.flatMap(still -> voucher(still).encode())));
+        wanted.ifPresent(own -> draft.sign(
+                own.signers.signer(prefix),
+                () -> vouching.flatMap(still -> voucher(still).encode())));
     }
 
     /** Gives the draft to which the caller adds the rows that it has from these ranges' own store. */
@@ -47,12 +50,15 @@ final class CachedDraft implements AutoCloseable {
     /** @throws DamagedCacheException if the file is gone or damaged */
     void add(CacheDirectory.Selection selection) {
         try {
-            Optional<SignedFile> signed = open(selection.file());
+            Optional<SignedFile> signed = selection.sieve().isAll() ? open(selection.file()) : Optional.empty();
             note(signed.flatMap(file -> Voucher.decode(file.statement()).at(selection.ranges())));
             try (BatchReader rows = CachedRows.within(
-                    signed.map(SignedFile::rows).orElseGet(() -> ParquetReader.open(io, selection.file().listed(), fields)),
+                    signed.map(SignedFile::rows)
+                            .orElseGet(() ->
+                                    ParquetReader.open(io, selection.file().listed(), fields)),
                     fields,
-                    selection.ranges())) {
+                    selection.ranges(),
+                    selection.sieve())) {
                 draft.addAll(rows);
             }
         } catch (MissingDataException e) {
@@ -86,7 +92,11 @@ final class CachedDraft implements AutoCloseable {
 
     private Optional<SignedFile> open(CachedFile file) {
         return vouching.flatMap(own -> SignedFile.open(
-                io, file.listed(), fields, own.signers, statement -> Voucher.decode(statement).schema().equals(own.schema)));
+                io,
+                file.listed(),
+                fields,
+                own.signers,
+                statement -> Voucher.decode(statement).schema().equals(own.schema)));
     }
 
     private void note(Optional<List<LaneRange>> ranges) {
@@ -97,6 +107,10 @@ final class CachedDraft implements AutoCloseable {
     private Voucher voucher(Vouching own) {
         return new Voucher(
                 own.schema,
-                vouched.stream().map(range -> own.kind == SourceKind.LOG ? LaneRange.of(range.lane(), range.from(), range.to()) : range).toList());
+                vouched.stream()
+                        .map(range -> own.kind == SourceKind.LOG
+                                ? LaneRange.of(range.lane(), range.from(), range.to())
+                                : range)
+                        .toList());
     }
 }

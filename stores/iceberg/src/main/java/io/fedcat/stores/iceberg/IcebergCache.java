@@ -1,30 +1,27 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.cache.MovingFile;
-import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
-import java.util.Optional;
+import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.DecodedRange;
 import io.fedcat.stores.cache.Futures;
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.cache.SharedThreads;
+import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.disk.Disk;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
-import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.io.File;
@@ -41,6 +38,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +50,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
@@ -71,6 +66,7 @@ final class IcebergCache implements CacheDirectory {
     private static final Pattern NAME = Pattern.compile("(?:r(\\d{1,18})-)?v(0\\d{18})-.*");
     private static final Executor DELETERS = new SharedThreads("cache-deleter", 16);
     private static final int DELETIONS_IN_A_ROW = 16;
+ private static final String SORTED = ".sorted";
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -82,14 +78,19 @@ final class IcebergCache implements CacheDirectory {
     private final String renumbered;
     private final String notes;
     private final String ownPrefix;
- private final Signers signers;
- private final Optional<CachedDraft.Vouching> vouching;
+    private final Signers signers;
+    private final Optional<CachedDraft.Vouching> vouching;
 
     IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt) {
         this(io, layout, restoredAt, new Signers(io, layout, ownPrefix(restoredAt)), Optional.empty());
     }
 
-    private IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt, Signers signers, Optional<CachedDraft.Vouching> vouching) {
+    private IcebergCache(
+            SupportsPrefixOperations io,
+            Layout layout,
+            long restoredAt,
+            Signers signers,
+            Optional<CachedDraft.Vouching> vouching) {
         this.signers = signers;
         this.vouching = vouching;
         this.io = io;
@@ -110,12 +111,19 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public CacheDirectory vouching(String schema, SourceKind kind) {
-        return new IcebergCache(io, layout, restoredAt, signers, Optional.of(new CachedDraft.Vouching(signers, schema, kind)));
+        return new IcebergCache(
+                io, layout, restoredAt, signers, Optional.of(new CachedDraft.Vouching(signers, schema, kind)));
     }
 
     @Override
-    public CachedFile write(long version, Projection columns, List<Selection> copied, List<LaneRange> fresh, Function<LaneRange, BatchReader> read) {
-        return write(version, columns, draft -> {
+    public CachedFile write(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, BatchReader> read) {
+        boolean sorted = vouching.isPresent() && copied.isEmpty() && new LaneRanges(fresh).toList().equals(fresh);
+        return write(version, sorted ? SORTED : "", columns, draft -> {
             copied.forEach(draft::add);
             try (BatchReader rows = CachedRows.fresh(fresh, read)) {
                 draft.forFresh(fresh).addAll(rows);
@@ -124,7 +132,12 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public CachedFile writeQuickly(long version, Projection columns, List<Selection> copied, List<LaneRange> fresh, Function<LaneRange, BatchReader> read) {
+    public CachedFile writeQuickly(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, BatchReader> read) {
         return write(version, columns, draft -> {
             copied.forEach(draft::add);
             CachedRows.addQuickly(fresh, read, draft.forFresh(fresh));
@@ -132,7 +145,12 @@ final class IcebergCache implements CacheDirectory {
     }
 
     private CachedFile write(long version, Projection columns, Consumer<CachedDraft> addRows) {
-        try (CachedDraft draft = new CachedDraft(io, columns, newPath(files, version, ".parquet"), prefix(version), vouching)) {
+        return write(version, "", columns, addRows);
+    }
+
+    private CachedFile write(long version, String note, Projection columns, Consumer<CachedDraft> addRows) {
+        try (CachedDraft draft =
+                new CachedDraft(io, columns, newPath(files, version, note + ".parquet"), prefix(version), vouching)) {
             addRows.accept(draft);
             return cached(draft.save(), columns);
         }
@@ -141,7 +159,8 @@ final class IcebergCache implements CacheDirectory {
     @Override
     public CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded) {
         return write(version, columns, segment -> {
-            Draft draft = segment.forFresh(rows.stream().map(DecodedRange::range).toList());
+            Draft draft =
+                    segment.forFresh(rows.stream().map(DecodedRange::range).toList());
             rows.forEach(some -> draft.addAll(FileField.withPlace(some.range().lane(), some.reader())));
             draft.finish();
             onEncoded.run();
@@ -175,14 +194,28 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
-        return CachedRows.within(ParquetReader.open(io, file, FileField.ofCached(columns)), FileField.ofCached(columns), ranges)
+    public BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns) {
+        return CachedRows.within(
+                        ParquetReader.open(io, file, FileField.ofCached(columns)),
+                        FileField.ofCached(columns),
+                        ranges,
+                        sieve)
                 .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
     }
 
     @Override
     public BatchReader read(MovingFile file, Projection columns) {
         return moving(columns).read(file);
+    }
+
+    @Override
+    public boolean isSorted(DataFile file) {
+        return Layout.nameOf(file.path()).contains(SORTED + ".");
+    }
+
+    @Override
+    public BatchReader readPlaces(DataFile file) {
+        return CachedRows.places(io, file);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
@@ -18,8 +17,7 @@ import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
-import io.fedcat.stores.cache.CachedFile;
-import io.fedcat.stores.cache.Slices;
+import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.OriginRuns;
@@ -73,8 +71,6 @@ import org.roaringbitmap.RoaringBitmap;
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
 final class IcebergStore implements FileStore {
-    /** Files of over half this size are never compacted by a folder with its default target. */
-    private static final long MERGED_BYTES = 144 << 20;
 
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
@@ -108,9 +104,7 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Optional<Manifest> writeCached(long token, Projection columns, List<MovingFile> cached) {
-        return stage(token, columns, () -> Slices.of(cached, moving -> moving.file().bytes(), MERGED_BYTES).stream()
-                .flatMap(parts -> cache.moving(columns).write(layout.newDataFile(token), parts).stream())
-                .toList());
+        return stage(token, columns, () -> cache.moving(columns).write(cached, () -> layout.newDataFile(token)));
     }
 
     private Optional<Manifest> stage(long token, Projection columns, Supplier<List<DataFile>> writing) {

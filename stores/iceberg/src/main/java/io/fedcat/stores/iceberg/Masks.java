@@ -26,7 +26,7 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
     static Masks of(Stores stores, Table table, SnapshotContents.Base base, Cover cover) {
         Map<String, RoaringBitmap> stored = ofAttached(stores, base);
         if (table.edits().dead().isEmpty()) {
-            return new Masks(stored, Map.of());
+            return new Masks(stored, Map.of()).forCover(stores, table, cover);
         }
         DeadSet dead = stores.deadRows().of(table);
         for (Source source : base.table().sources()) {
@@ -54,7 +54,8 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
 
     /** The masks of other cached files, in a cut with the same dead files. */
     Masks forCover(Stores stores, Table table, Cover cover) {
-        if (table.edits().dead().isEmpty()) {
+        if (table.edits().dead().isEmpty()
+                && cover.pieces().stream().noneMatch(piece -> piece.sieve().hidesRows())) {
             return new Masks(stored, Map.of());
         }
         Map<String, RoaringBitmap> masks = new ConcurrentHashMap<>();
@@ -63,7 +64,7 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
                 .forEach(piece -> add(
                         masks,
                         piece.file().path(),
-                        stores.deadRows()
+                        RoaringBitmap.or(stores.deadRows()
                                 .maskOfCached(
                                         table,
                                         table.source(piece.source()),
@@ -71,7 +72,7 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
                                         unranged(piece.file()),
                                         () -> stores.files(
                                                         table, table.editStore().orElseThrow())
-                                                .originsOf(unranged(piece.file())))));
+                                                .originsOf(unranged(piece.file()))), stores.hiddenRows().of(table, piece.file().listed(), piece.ranges(), piece.sieve()))));
         return new Masks(stored, masks);
     }
 

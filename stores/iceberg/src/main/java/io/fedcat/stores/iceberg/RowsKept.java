@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.cache.CoverExtension;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -9,6 +8,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.CoverExtension;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -55,16 +55,18 @@ final class RowsKept {
             Source before = earlier.source(source.name());
             if (source.kind() == SourceKind.FILES) {
                 balance += rowsAdded(before.files(), source.files());
-            } else if (before.lanes().start().equals(source.lanes().start())) {
-                continue;
+            
             } else if (CoverExtension.movesIntoRows(later, source)) {
                 // The cover has dropped those rows, so none may have gone to files against the policy.
-                if (!haveSameFiles(earlier, later)) {
-                    return false;
-                }
-            } else {
+                if (!before.lanes().start().equals(source.lanes().start()) && !haveSameFiles(earlier, later)) {
+ return false;
+ }
+ } else if (!before.lanes().start().equals(source.lanes().start())) {
                 for (Cover.Piece piece : cover.pieces()) {
-                    long left = piece.source().equals(source.name()) ? positionsLeft(piece, before, source) : 0;
+                    long left = piece.source().equals(source.name())
+                                    && !piece.sieve().isPatch()
+                            ? positionsLeft(piece, before, source)
+                            : 0;
                     long positions =
                             piece.ranges().stream().mapToLong(LaneRange::length).sum();
                     if (left == positions) {
@@ -81,7 +83,9 @@ final class RowsKept {
     }
 
     private static boolean onlyBoundsAdvanced(Source earlier, Source later) {
-        if (!earlier.name().equals(later.name()) || !Objects.equals(earlier.move(), later.move()) || !earlier.location().equals(later.location())) {
+        if (!earlier.name().equals(later.name())
+                || !Objects.equals(earlier.move(), later.move())
+                || !earlier.location().equals(later.location())) {
             return false;
         }
         if (later.kind() == SourceKind.FILES) {
@@ -101,7 +105,8 @@ final class RowsKept {
     private static boolean haveSameFiles(Table earlier, Table later) {
         return later.sources().stream()
                 .filter(source -> source.kind() == SourceKind.FILES)
-                .allMatch(source -> source.files().equals(earlier.source(source.name()).files()));
+                .allMatch(source ->
+                        source.files().equals(earlier.source(source.name()).files()));
     }
 
     private static String lastSalvageOf(FileBounds files) {

@@ -23,6 +23,7 @@ import java.util.stream.StreamSupport;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The public keys of the processes that sign cached files, as the names of empty files in {@code signers}. That lies outside the cache, so a
  * key there belongs to someone who could change the stored files anyway. No private key leaves its process's memory, and to lose a public
@@ -57,14 +58,18 @@ final class Signers implements Signatures.Verifier {
         return digest -> {
             try {
                 KeyPair own = keys();
-                String name = enrol(prefix + HexFormat.of().formatHex(own.getPublic().getEncoded()));
+                String name =
+                        enrol(prefix + HexFormat.of().formatHex(own.getPublic().getEncoded()));
                 if (name == null) {
                     return new byte[0];
                 }
                 Signature signature = Signature.getInstance(ALGORITHM);
                 signature.initSign(own.getPrivate());
                 signature.update(digest);
-                return new ByteWriter().raw(signature.sign()).raw(name.getBytes(StandardCharsets.US_ASCII)).toArray();
+                return new ByteWriter()
+                        .raw(signature.sign())
+                        .raw(name.getBytes(StandardCharsets.US_ASCII))
+                        .toArray();
             } catch (GeneralSecurityException e) {
                 throw new StoreException("could not sign a cached file with " + ALGORITHM, e);
             }
@@ -76,7 +81,8 @@ final class Signers implements Signatures.Verifier {
         if (signed.length < SIGNATURE_BYTES) {
             return false;
         }
-        Matcher name = names.matcher(new String(signed, SIGNATURE_BYTES, signed.length - SIGNATURE_BYTES, StandardCharsets.US_ASCII));
+        Matcher name = names.matcher(
+                new String(signed, SIGNATURE_BYTES, signed.length - SIGNATURE_BYTES, StandardCharsets.US_ASCII));
         if (!name.matches() || !(found.contains(name.group()) || exists(name.group()))) {
             return false;
         }
@@ -86,7 +92,8 @@ final class Signers implements Signatures.Verifier {
         found.add(name.group());
         try {
             Signature signature = Signature.getInstance(ALGORITHM);
-            signature.initVerify(KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(HexFormat.of().parseHex(name.group(1)))));
+            signature.initVerify(KeyFactory.getInstance(ALGORITHM)
+                    .generatePublic(new X509EncodedKeySpec(HexFormat.of().parseHex(name.group(1)))));
             signature.update(digest);
             return signature.verify(signed, 0, SIGNATURE_BYTES);
         } catch (GeneralSecurityException malformed) {
@@ -119,7 +126,10 @@ final class Signers implements Signatures.Verifier {
                 }
             } catch (RuntimeException e) {
                 // Each FileIO has exceptions of its own.
-                LOG.log(System.Logger.Level.WARNING, "Could not write to " + layout.signers() + ", so movers may pass over this process's cached files: " + e);
+                LOG.log(
+                        System.Logger.Level.WARNING,
+                        "Could not write to " + layout.signers()
+                                + ", so movers may pass over this process's cached files: " + e);
             }
         }
         return ownName;

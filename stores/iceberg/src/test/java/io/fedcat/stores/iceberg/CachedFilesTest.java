@@ -11,6 +11,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.contract.EveryType;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.row.BatchReader;
@@ -133,7 +134,7 @@ class CachedFilesTest {
     }
 
     private List<Row> read(CachedFile file) {
-        return cache.read(cache.describe(file, events.all()), EVERYTHING, events.all())
+        return cache.read(cache.describe(file, events.all()), EVERYTHING, Sieve.ALL, events.all())
                 .rows()
                 .toList();
     }

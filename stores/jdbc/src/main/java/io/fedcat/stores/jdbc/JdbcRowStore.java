@@ -1,6 +1,5 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.stores.RowStore.LastWrite;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
@@ -12,6 +11,7 @@ import io.fedcat.stores.EachLane;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.RowStore.LastWrite;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.error.MissingDataException;

@@ -331,7 +331,8 @@ final class Versions {
         state.requireRange(range);
         return sql.query(
                 row -> new LaneRange(range.lane(), row.getLong(1), row.getLong(2) + 1, row.getLong(3)),
-                "SELECT min(fedcat_position), max(fedcat_position), fedcat_since FROM versions WHERE " + VISIBLE + " GROUP BY fedcat_since",
+                "SELECT min(fedcat_position), max(fedcat_position), fedcat_since FROM versions WHERE " + VISIBLE
+                        + " GROUP BY fedcat_since",
                 boundsOf(range));
     }
 

@@ -90,9 +90,9 @@ final class Deployment {
         @Nullable
         Path logs;
 
- Duration stayInRowStore() {
- return Duration.ofSeconds(4L * leaveSeconds);
- }
+        Duration stayInRowStore() {
+            return Duration.ofSeconds(4L * leaveSeconds);
+        }
     }
 
     final KafkaBroker kafka;

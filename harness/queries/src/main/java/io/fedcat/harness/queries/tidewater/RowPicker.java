@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** Chooses the rows of each batch of corrections, and none twice. One thread at a time may use it. */
 final class RowPicker {
     private static final int TRIES_PER_ROW = 20;
@@ -25,7 +26,8 @@ final class RowPicker {
     private final long oldestMs;
     private final RandomGenerator random;
     private final Deque<Arrived> history = new ArrayDeque<>(List.of(new Arrived(0, new long[Timetable.LANES])));
-    private final List<BitSet> taken = Stream.generate(BitSet::new).limit(Timetable.LANES).toList();
+    private final List<BitSet> taken =
+            Stream.generate(BitSet::new).limit(Timetable.LANES).toList();
 
     RowPicker(Ledger ledger, Traffic traffic, Duration stay) {
         this.ledger = ledger;
@@ -56,12 +58,16 @@ final class RowPicker {
         history.add(new Arrived(nowMs, ends));
         history.removeIf(then -> nowMs - then.atMs > oldestMs);
         long[] starts = history.element().ends;
-        int[] lanes = IntStream.range(0, ends.length).filter(lane -> starts[lane] < ends[lane]).toArray();
+        int[] lanes = IntStream.range(0, ends.length)
+                .filter(lane -> starts[lane] < ends[lane])
+                .toArray();
         List<Event> batch = new ArrayList<>();
         for (int left = TRIES_PER_ROW * wanted; left > 0 && lanes.length > 0 && batch.size() < wanted; ) {
             int lane = lanes[random.nextInt(lanes.length)];
             long position = random.nextLong(starts[lane], ends[lane]);
-            if (traffic.corrected == Traffic.Corrected.scattered || position / STRETCH % 10 == 0 || random.nextInt(81) == 0) {
+            if (traffic.corrected == Traffic.Corrected.scattered
+                    || position / STRETCH % 10 == 0
+                    || random.nextInt(81) == 0) {
                 take(lane, position, batch);
                 left--;
             }

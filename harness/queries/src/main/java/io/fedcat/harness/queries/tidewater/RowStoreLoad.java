@@ -1,13 +1,11 @@
 package io.fedcat.harness.queries.tidewater;
 
-import java.time.Duration;
-import java.util.Arrays;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.ingest.Ingester;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,8 +30,8 @@ final class RowStoreLoad {
     private final RowPicker picker;
 
     /** @param stay how long rows stay in the row store at least */
- RowStoreLoad(Ledger ledger, Logbook logbook, Cuts cuts, Traffic traffic, Duration stay) {
- this.picker = new RowPicker(ledger, traffic, stay);
+    RowStoreLoad(Ledger ledger, Logbook logbook, Cuts cuts, Traffic traffic, Duration stay) {
+        this.picker = new RowPicker(ledger, traffic, stay);
         this.ledger = ledger;
         this.logbook = logbook;
         this.cuts = cuts;
@@ -94,6 +92,7 @@ final class RowStoreLoad {
             ends[Timetable.INSERTS] = Cuts.endsOf(cuts.newest(), traffic).get(Timetable.INSERTS);
             return ends;
         }
-        return Arrays.copyOf(cuts.newest().source(Deployment.LOG).lanes().start().toArray(), ends.length);
+        return Arrays.copyOf(
+                cuts.newest().source(Deployment.LOG).lanes().start().toArray(), ends.length);
     }
 }

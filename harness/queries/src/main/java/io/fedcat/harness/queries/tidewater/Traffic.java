@@ -11,10 +11,12 @@ final class Traffic {
     }
 
     enum Corrected {
- newest, scattered, skewed
- }
+        newest,
+        scattered,
+        skewed
+    }
 
- enum Format {
+    enum Format {
         json,
         avro
     }
@@ -39,7 +41,8 @@ final class Traffic {
 
     @Option(
             names = "--correct",
-            description = "Which rows of the row store: the newest, any but the oldest, or mostly a few stretches of those. One of: ${COMPLETION-CANDIDATES}.")
+            description =
+                    "Which rows of the row store: the newest, any but the oldest, or mostly a few stretches of those. One of: ${COMPLETION-CANDIDATES}.")
     Corrected corrected = Corrected.newest;
 
     @Option(names = "--format", description = "Of the records. One of: ${COMPLETION-CANDIDATES}.")

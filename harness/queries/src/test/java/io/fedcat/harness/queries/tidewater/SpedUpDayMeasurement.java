@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+
 /**
  * Plays the hand-offs of many hours without their pauses, through PostgreSQL, and prints what each worker's round costs in each tenth of
  * them. See journal/runs/a-sped-up-day.md.
@@ -54,13 +55,19 @@ final class SpedUpDayMeasurement {
 
     private SpedUpDayMeasurement(WorkerContext context, int rows, boolean leaves) {
         this.context = context;
-        steps.put("ingest", () -> new Ingester(context, "log")
-                .write(LongStream.range(written, written += rows).mapToObj(n -> Map.of("id", idOf(n), "status", "new")).toList()));
+        steps.put(
+                "ingest",
+                () -> new Ingester(context, "log")
+                        .write(LongStream.range(written, written += rows)
+                                .mapToObj(n -> Map.of("id", idOf(n), "status", "new"))
+                                .toList()));
         steps.put("into rows", mover("log", "rows")::drain);
-        steps.put("correct", () -> new Corrector(context, "rows")
-                .apply(LongStream.range(written - 100, written)
-                        .mapToObj(n -> Correction.update(Map.of("id", idOf(n)), Map.of("status", "corrected")))
-                        .toList()));
+        steps.put(
+                "correct",
+                () -> new Corrector(context, "rows")
+                        .apply(LongStream.range(written - 100, written)
+                                .mapToObj(n -> Correction.update(Map.of("id", idOf(n)), Map.of("status", "corrected")))
+                                .toList()));
         steps.put("render", new Renderer(context, Duration.ZERO)::drain);
         steps.put("cover", () -> context.stores().cache(table()).available(table()));
         if (leaves) {
@@ -73,23 +80,37 @@ final class SpedUpDayMeasurement {
     public static void main(String[] arguments) {
         Path dir = Path.of(arguments[0]).toAbsolutePath();
         try (PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
-                LocalCluster catalog = LocalCluster.in(dir.resolve("catalog")).nodes(1).retention(Duration.ofSeconds(3)).start();
+                LocalCluster catalog = LocalCluster.in(dir.resolve("catalog"))
+                        .nodes(1)
+                        .retention(Duration.ofSeconds(3))
+                        .start();
                 FedcatClient client = catalog.connect();
                 Stores stores = new Stores(new StoreSettings(Map.of(postgres.location(), postgres.settings())))) {
             postgres.start();
-            client.submit(Commit.of("day", new CreateTable(
-                    TABLE,
-                    List.of(new ColumnSpec("id", ColumnType.parse("long"), true), new ColumnSpec("status", ColumnType.parse("string"), false)),
-                    List.of(
-                            SourceSpec.log("log", dir.resolve("log").toString(), 1),
-                            SourceSpec.rows("rows", postgres.location() + "/postgres", LANES),
-                            SourceSpec.files("files", dir.resolve("files").toString()))))).join().orThrow();
-            WorkerContext context = WorkerContext.of(client, stores, TABLE, "day").withListener(event -> {
-                if (event.step() == Step.FAILED) {
-                    System.out.println(event);
-                }
-            });
-            new SpedUpDayMeasurement(context, Integer.parseInt(arguments[2]), arguments[3].equals("leaves")).play(Integer.parseInt(arguments[1]));
+            client.submit(Commit.of(
+                            "day",
+                            new CreateTable(
+                                    TABLE,
+                                    List.of(
+                                            new ColumnSpec("id", ColumnType.parse("long"), true),
+                                            new ColumnSpec("status", ColumnType.parse("string"), false)),
+                                    List.of(
+                                            SourceSpec.log(
+                                                    "log", dir.resolve("log").toString(), 1),
+                                            SourceSpec.rows("rows", postgres.location() + "/postgres", LANES),
+                                            SourceSpec.files(
+                                                    "files",
+                                                    dir.resolve("files").toString())))))
+                    .join()
+                    .orThrow();
+            WorkerContext context = WorkerContext.of(client, stores, TABLE, "day")
+                    .withListener(event -> {
+                        if (event.step() == Step.FAILED) {
+                            System.out.println(event);
+                        }
+                    });
+            new SpedUpDayMeasurement(context, Integer.parseInt(arguments[2]), arguments[3].equals("leaves"))
+                    .play(Integer.parseInt(arguments[1]));
         }
     }
 

@@ -78,7 +78,7 @@ public final class World implements AutoCloseable {
                 table: %1$s
                 columns: [{name: %2$s, type: long, key: true}, %3$s]
                 sources:
-                  - {name: log, kind: log, location: "%4$s/log", lanes: %5$s%7$s}
+                  - {name: log, kind: log, location: "%4$s/log", lanes: %5$s%7$s%8$s}
                   - {name: rows, kind: rows, location: "%4$s/rows", lanes: %6$s}
                   - {name: files, kind: files, location: "%4$s/files"}
                 """.formatted(
@@ -88,7 +88,9 @@ public final class World implements AutoCloseable {
                         dir,
                         dice.between(1, 3),
                         dice.between(1, 2),
-                        dice.oneIn(3) ? ", bad_records: set_aside" : "");
+                        dice.oneIn(3) ? ", bad_records: set_aside" : "",
+                        // Movers take every route all the same, so a front must not rely on it.
+                        !keyed && dice.oneIn(2) ? ", move: {to: rows, leave: 2m, every: 30s}" : "");
         Path definition = write(
                 "table.yaml",
                 keyed

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -8,13 +7,14 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.SharedThreads;
+import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.NumberColumn;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -35,15 +35,21 @@ public final class CachedRows {
      *
      * @param fields as {@link FileField#ofCached} gives them. The batches have the lane and the position as their last columns.
      */
-    public static BatchReader within(BatchReader file, List<FileField> fields, List<LaneRange> ranges) {
+    public static BatchReader within(BatchReader file, List<FileField> fields, List<LaneRange> ranges, Sieve sieve) {
         int lane = fields.indexOf(FileField.LANE);
         LaneRanges wanted = new LaneRanges(ranges);
         return file.map(batch -> {
             NumberColumn lanes = (NumberColumn) batch.column(lane);
             NumberColumn positions = (NumberColumn) batch.column(lane + 1);
             return batch.withPositions(positions::bits)
-                    .filter(row -> wanted.contains((int) lanes.bits(row), positions.bits(row)));
+                    .filter(row -> wanted.contains((int) lanes.bits(row), positions.bits(row))
+                            && sieve.passes((int) lanes.bits(row), positions.bits(row)));
         });
+    }
+
+    /** See {@link CacheDirectory#readPlaces}. */
+    public static BatchReader places(FileIO io, DataFile file) {
+        return ParquetReader.open(io, file, FileField.withOrigin(List.of(FileField.LANE, FileField.POSITION)));
     }
 
     /** @throws DamagedCacheException if the copy fails, and the file turns out to be gone or damaged */

@@ -1,24 +1,24 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.Sha256;
-import io.fedcat.stores.row.Values;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
+import io.fedcat.stores.Sha256;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.Checksums.Part;
+import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -155,7 +155,9 @@ public final class CheckedFile implements FileBytes {
     /** What a trusted writer has signed with the tail that was read on opening. From then on, only bytes that it signed are handed out. */
     Optional<byte[]> verify(Signatures.Verifier verifier) {
         // No other part may have supplied the footer.
- signed = tailBytes.length == 0 || parts.lastKey() != length - tailBytes.length ? null : Signatures.in(tailBytes, verifier).orElse(null);
+        signed = tailBytes.length == 0 || parts.lastKey() != length - tailBytes.length
+                ? null
+                : Signatures.in(tailBytes, verifier).orElse(null);
         loaded = null;
         return Optional.ofNullable(signed).map(found -> Values.bytes(found.statement()));
     }
@@ -287,7 +289,9 @@ public final class CheckedFile implements FileBytes {
         }
         readUnchecked(part.start(), buffer, 0, part.length());
         if (Checksums.of(buffer, part.length()) != part.checksum()
-                || (signed != null && !ByteBuffer.wrap(Sha256.of(buffer, 0, part.length())).equals(signed.digests().get(part.start())))) {
+                || (signed != null
+                        && !ByteBuffer.wrap(Sha256.of(buffer, 0, part.length()))
+                                .equals(signed.digests().get(part.start())))) {
             throw new MissingDataException(DAMAGED.formatted(path));
         }
         loaded = part;

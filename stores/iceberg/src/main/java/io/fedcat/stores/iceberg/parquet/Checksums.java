@@ -1,9 +1,9 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import java.util.Arrays;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -79,7 +79,8 @@ final class Checksums {
     }
 
     static byte[] afterParts(byte[] tail) {
-        return Arrays.copyOfRange(tail, Integer.BYTES + Math.max(0, ByteBuffer.wrap(tail).getInt()) * BYTES_PER_PART, tail.length);
+        return Arrays.copyOfRange(
+                tail, Integer.BYTES + Math.max(0, ByteBuffer.wrap(tail).getInt()) * BYTES_PER_PART, tail.length);
     }
 
     static int of(byte[] bytes, int length) {

@@ -1,19 +1,19 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.Sha256;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -130,7 +130,10 @@ public final class Draft implements AutoCloseable {
 
     /** Has the file {@linkplain Signatures signed} as it is finished, if there is a statement by then. Call it before adding rows. */
     public void sign(Signatures.Signer signer, Supplier<Optional<byte[]>> statement) {
-        signing = footer -> statement.get().map(said -> Signatures.before(footer, said, digests, signer)).orElse(footer);
+        signing = footer -> statement
+                .get()
+                .map(said -> Signatures.before(footer, said, digests, signer))
+                .orElse(footer);
     }
 
     /** Says what the file will be once it has been saved. No more rows can be added. */
@@ -139,7 +142,7 @@ public final class Draft implements AutoCloseable {
             endGroup();
             FileMetaData footer = footer();
             byte[] encoded = ParquetFooter.encode(footer);
- byte[] tail = Checksums.tail(parts, signing == null ? encoded : signing.apply(encoded));
+            byte[] tail = Checksums.tail(parts, signing == null ? encoded : signing.apply(encoded));
             spool.add(tail);
             String note = withMisreadValues.isEmpty() ? MisreadValues.NONE_IN_NAME : "";
             finished = DataFiles.builder(PartitionSpec.unpartitioned())

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+
 /**
  * Signs what a file is said to hold, together with its footer and a digest of each of its parts. That lies in the file's tail, between its
  * {@link Checksums} and its footer, where no other reader looks.
@@ -32,11 +33,15 @@ public final class Signatures {
     static byte[] before(byte[] footer, byte[] statement, Map<Long, byte[]> digests, Signer signer) {
         byte[] signed = new ByteWriter()
                 .bytes(statement)
-                .list(digests.entrySet(), (out, part) -> out.number(part.getKey()).bytes(part.getValue()))
+                .list(
+                        digests.entrySet(),
+                        (out, part) -> out.number(part.getKey()).bytes(part.getValue()))
                 .raw(footer)
                 .toArray();
         byte[] signature = signer.sign(Sha256.of(signed));
-        return signature.length == 0 ? footer : new ByteWriter().bytes(signature).raw(signed).toArray();
+        return signature.length == 0
+                ? footer
+                : new ByteWriter().bytes(signature).raw(signed).toArray();
     }
 
     /** Empty for a tail that nobody whom the verifier trusts has signed as it is. */

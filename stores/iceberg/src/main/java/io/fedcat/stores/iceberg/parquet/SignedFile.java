@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.iceberg.io.FileIO;
+
 /** An open file that a trusted writer has {@linkplain Signatures signed}. Any byte that is not as it was signed counts as damage. */
 public final class SignedFile implements AutoCloseable {
     private final OwnFile file;
@@ -22,7 +23,8 @@ public final class SignedFile implements AutoCloseable {
         Optional<OwnFile> opened = OwnFile.open(io, listed, fields);
         Optional<SignedFile> signed = Optional.empty();
         try {
-            signed = opened.flatMap(own -> own.verify(verifier).filter(test).map(statement -> new SignedFile(own, statement)));
+            signed = opened.flatMap(
+                    own -> own.verify(verifier).filter(test).map(statement -> new SignedFile(own, statement)));
             return signed;
         } finally {
             if (signed.isEmpty()) {

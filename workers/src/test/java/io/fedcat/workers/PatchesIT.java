@@ -1,0 +1,213 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.engines.splits.Wire;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.CoverExtension;
+import io.fedcat.stores.cache.Sieve;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.move.Mover;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Scattered corrections of a large cached file cost a patch, and no copy of that file. */
+class PatchesIT extends OnOneTable {
+    private static final int LARGE = 34_000;
+
+    private final Random random = new Random(1);
+    private final List<Long> living = new ArrayList<>();
+    private long ingested;
+
+    @Test
+    void nobodyCopiesTheFileOrAsksTheStoreWhileCorrectionsGoOn() throws IOException {
+        ingest(LARGE);
+        Table first = shipments.table();
+        try (Stores front = new Stores();
+                Stores renderer = new Stores();
+                Stores reader = new Stores()) {
+            Cover atFirst = front.cache(first).complete(first);
+            shipments.stores().cache(first).render(first);
+ correct(300, Segmenting.WHEN_BUSY);
+ correct(1, Segmenting.WHEN_BUSY);
+            Table last = shipments.table();
+            List<List<?>> expected = inStore(last);
+            Files.move(Path.of(last.source(ROWS).location()), dir.resolve("away"));
+
+            CoverExtension.Result extended = extend(front, first, last, atFirst);
+
+            assertThat(extended.written()).isEmpty();
+            assertThat(extended.cover().pieces()).extracting(Cover.Piece::file).hasSize(3).containsAll(atFirst.files());
+            assertThat(asAnEngine(front, last, extended.cover())).isEqualTo(expected);
+            assertThat(renderer.cache(last).render(last).files()).isZero();
+            assertThat(asBatches(reader, last, reader.cache(last).available(last)))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aRendererFillsTheHolesOnceCorrectionsHaveEnded() {
+        ingest(LARGE);
+        correct(300, Segmenting.WHEN_BUSY);
+        Table table = shipments.table();
+        shipments.stores().cache(table).render(table);
+        cache().deleteHeads(cache().listHeads());
+
+        try (Stores renderer = new Stores()) {
+            assertThat(renderer.cache(table).available(table).pieces()).hasSize(2);
+            assertThat(renderer.cache(table).render(table).decoded()).isZero();
+            Cover cover = renderer.cache(table).available(table);
+            assertThat(cover.pieces())
+                    .singleElement()
+                    .matches(piece -> piece.sieve().isAll());
+            assertThat(asAnEngine(renderer, table, cover)).isEqualTo(inStore(table));
+        }
+    }
+
+    @Test
+    void lostFilesAreReadAroundAndAHandOffKeepsTheCorrections() {
+        ingest(LARGE);
+        correct(300, Segmenting.WHEN_BUSY);
+        Table table = shipments.table();
+        Cover cover = shipments.stores().cache(table).available(table);
+        assertThat(cover.pieces()).anyMatch(piece -> piece.sieve().isPatch());
+
+        new Mover(shipments.context("mover").withSegmenting(Segmenting.ALWAYS), Shipments.route(ROWS, FILES)).drain();
+        cache().deleteFiles(cache().listFiles().keySet());
+
+        assertThat(shipments.positionsIn(ROWS)).isZero();
+        shipments.assertExact();
+        assertThat(asBatches(shipments.stores(), table, cover)).isEqualTo(inStore(table));
+    }
+
+    @Test
+    void everyReaderAgreesWithTheStoreThroughARandomHistory() {
+        ingest(2000);
+        Table earlier = shipments.table();
+        Set<Sieve.Kind> met = EnumSet.noneOf(Sieve.Kind.class);
+        try (Stores front = new Stores();
+                Stores renderer = new Stores();
+                Stores reader = new Stores()) {
+            Cover cover = front.cache(earlier).complete(earlier);
+            for (int step = 0; step < 60; step++) {
+                for (int writes = 1 + random.nextInt(3); writes > 0; writes--) {
+                    switch (random.nextInt(12)) {
+                        case 0, 1 -> ingest(300);
+                        case 2, 3 -> renderer.cache(earlier).render(shipments.table(), () -> FormatLevel.NEWEST);
+                        case 4 -> correct(1, Segmenting.NEVER);
+                        default -> correct(1 + random.nextInt(20), Segmenting.ALWAYS);
+                    }
+                }
+                Table table = shipments.table();
+                cover = step % 10 == 9
+                        ? front.cache(table).complete(table)
+                        : extend(front, earlier, table, cover).cover();
+                cover.pieces().forEach(piece -> met.add(piece.sieve().kind()));
+                assertThat(asAnEngine(front, table, cover)).as("step %s", step).isEqualTo(inStore(table));
+                for (Table cut : List.of(table, earlier)) {
+                    assertThat(asBatches(reader, cut, reader.cache(cut).available(cut)))
+                            .as("step %s", step)
+                            .isEqualTo(inStore(cut));
+                }
+                earlier = table;
+            }
+        }
+        assertThat(met).containsExactlyInAnyOrder(Sieve.Kind.values());
+    }
+
+    private void ingest(int rows) {
+        shipments.ingest(ROWS, rows);
+        LongStream.range(ingested, ingested + rows).forEach(living::add);
+        ingested += rows;
+    }
+
+    /** A few rows are corrected again and again. Every tenth correction is a deletion. */
+    private void correct(int rows, Segmenting segmenting) {
+        List<Correction> batch = new ArrayList<>();
+        for (long id : LongStream.generate(
+                        () -> living.get(random.nextInt(random.nextInt(4) == 0 ? 10 : living.size())))
+                .distinct()
+                .limit(rows)
+                .toArray()) {
+            boolean deletes = random.nextInt(10) == 0 && living.remove(id);
+            batch.add(
+                    deletes
+                            ? Correction.deletion(Map.of("id", id))
+                            : Shipments.setStatus(id, "now " + random.nextInt()));
+        }
+        assertThat(new Corrector(shipments.context("corrector").withSegmenting(segmenting), ROWS).apply(batch))
+                .isEmpty();
+        batch.forEach(shipments::expectApplied);
+    }
+
+    private CacheDirectory cache() {
+        return shipments
+                .stores()
+                .files(shipments.table(), shipments.table().source(FILES))
+                .cache();
+    }
+
+    private List<List<?>> inStore(Table table) {
+        return sorted(TableScan.of(table).rows(shipments.stores()).toList().stream());
+    }
+
+    private static CoverExtension.Result extend(Stores front, Table earlier, Table later, Cover cover) {
+        return new CoverExtension(
+                        front,
+                        earlier,
+                        later,
+                        front.files(later, later.source(FILES)).cache())
+                .of(cover);
+    }
+
+    private static List<List<?>> asBatches(Stores stores, Table table, Cover cover) {
+        TableScan scan = TableScan.of(table);
+        return sorted(scan.laneSplitsThroughCache(stores, cover).stream()
+                .flatMap(split -> scan.read(stores, Wire.decodeSplit(Wire.encode(split))).toList().stream()));
+    }
+
+    /** It reads whole files, and leaves out the rows of their masks. */
+    private static List<List<?>> asAnEngine(Stores stores, Table table, Cover cover) {
+        TableScan scan = TableScan.of(table);
+        return sorted(scan.laneSplitsThroughCache(stores, cover).stream().flatMap(split -> {
+            RoaringBitmap mask = scan.maskIfKnown(stores, split).orElseThrow();
+            List<Row> all =
+                    scan.read(stores, scan.fileToMask(split).orElseThrow()).toList();
+            scan.exactRows(stores, split).ifPresent(rows -> assertThat(rows).isEqualTo(all.size() - mask.getCardinality()));
+            return IntStream.range(0, all.size())
+                    .filter(row -> !mask.contains(row))
+                    .mapToObj(all::get);
+        }));
+    }
+
+    private static List<List<?>> sorted(Stream<Row> rows) {
+        return rows.sorted(Comparator.comparing(row -> (Long) Objects.requireNonNull(row.get(0))))
+                .<List<?>>map(Row::values)
+                .toList();
+    }
+}
