@@ -1,5 +1,9 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,26 +30,34 @@ final class DeleteFiles {
     private record Written(RoaringBitmap mask, DeleteFile file) {}
 
     private final FileIO io;
-    private final boolean asVectors;
+    
     private final Map<String, Written> written = new HashMap<>();
     private @Nullable ExportedManifest manifest;
+ private boolean asVectors;
 
-    /** @param asVectors whether to write {@link DeletionVectors}, and not {@link PositionDeletes} */
-    DeleteFiles(FileIO io, boolean asVectors) {
-        this.io = io;
-        this.asVectors = asVectors;
-    }
+    DeleteFiles(FileIO io) {
+ this.io = io;
+ }
 
     /**
      * The manifest is listed even if it is empty. A scan of a table's changes takes a snapshot to have added only the manifests that carry
      * its id, and would give just the cached rows. It refuses a snapshot that has a manifest of deletes, while other scans pass over one that is empty.
      *
      * @param masks by the paths of their data files
-     * @param newFile gives a new file with a suffix
+     * @param wantsVectors whether to write {@link DeletionVectors}, and not {@link PositionDeletes}
+ * @param newFile gives a new file with a suffix
      */
-    ExportedManifest manifestOf(Map<String, RoaringBitmap> masks, long snapshotId, Function<String, OutputFile> newFile)
+    ExportedManifest manifestOf(Map<String, RoaringBitmap> masks, boolean wantsVectors, long snapshotId, Function<String, OutputFile> newFile)
             throws IOException {
-        if (written.entrySet().removeIf(known -> !known.getValue().mask().equals(masks.get(known.getKey())))) {
+        Set<DeleteFile> outdated = Collections.newSetFromMap(new IdentityHashMap<>());
+        written.forEach((path, known) -> {
+            if (wantsVectors != asVectors || !known.mask().equals(masks.get(path))) {
+                outdated.add(known.file());
+            }
+        });
+        asVectors = wantsVectors;
+        // One file may have several masks.
+        if (written.values().removeIf(known -> outdated.contains(known.file()))) {
             manifest = null;
         }
         if (written.size() < masks.size()) {
@@ -73,12 +85,11 @@ final class DeleteFiles {
                 file,
                 snapshotId,
                 Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
+        List<DeleteFile> files = written.values().stream().map(Written::file).distinct().toList();
         try (writer) {
-            written.values().forEach(each -> writer.add(each.file()));
+            files.forEach(writer::add);
         }
-        long rows = written.values().stream()
-                .mapToLong(each -> each.file().recordCount())
-                .sum();
-        return new ExportedManifest(writer.toManifestFile(), written.size(), rows, format);
+        long rows = files.stream().mapToLong(DeleteFile::recordCount).sum();
+        return new ExportedManifest(writer.toManifestFile(), files.size(), rows, format);
     }
 }

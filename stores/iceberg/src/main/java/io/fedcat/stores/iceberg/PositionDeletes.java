@@ -1,5 +1,9 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.apache.iceberg.types.Comparators;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
@@ -25,40 +29,52 @@ import org.apache.iceberg.io.FileIO;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Writes masks as format 2 has them. Each has a Parquet file of its own, since an engine would read a shared one for every data file. */
+/** Writes masks as format 2 has them. Each has a Parquet file of its own unless there are many, since an engine reads a shared one for each of its data files. */
 final class PositionDeletes {
     static final List<FileField> FIELDS = List.of(
             new FileField(
                     MetadataColumns.DELETE_FILE_PATH.fieldId(), "file_path", ColumnType.of(ColumnType.Kind.STRING)),
             new FileField(MetadataColumns.DELETE_FILE_POS.fieldId(), "pos", ColumnType.of(ColumnType.Kind.LONG)));
 
+    /** Scattered corrections change hundreds of masks a second, and callers wait for their files. */
+    private static final int MOST_FILES = 8;
+
     private PositionDeletes() {}
 
     static Map<String, DeleteFile> write(FileIO io, Supplier<String> newPath, Map<String, RoaringBitmap> masks) {
-        return masks.entrySet().parallelStream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, mask -> write(io, newPath.get(), mask.getKey(), mask.getValue())));
+        List<String> sorted = masks.keySet().stream().sorted(Comparators.charSequences()).toList();
+        Map<String, DeleteFile> files = new ConcurrentHashMap<>();
+        int count = Math.min(MOST_FILES, sorted.size());
+        IntStream.range(0, count).parallel().forEach(i -> {
+            List<String> paths = sorted.subList(i * sorted.size() / count, (i + 1) * sorted.size() / count);
+                    DeleteFile file = write(io, newPath.get(), paths, masks);
+                    paths.forEach(path -> files.put(path, file));
+                });
+        return files;
     }
 
-    private static DeleteFile write(FileIO io, String path, String dataFile, RoaringBitmap mask) {
-        byte[] name = dataFile.getBytes(UTF_8);
+    private static DeleteFile write(FileIO io, String path, List<String> dataFiles, Map<String, RoaringBitmap> masks) {
         DataFile saved;
         try (Draft draft = new Draft(io, FIELDS, path);
-                BatchReader rows = rowsOf(name, mask)) {
+                BatchReader rows = BatchReader.concat(dataFiles, file -> rowsOf(file.getBytes(UTF_8), Objects.requireNonNull(masks.get(file))))) {
             draft.addAll(rows);
             saved = draft.save();
         }
-        // Older engines find the data file by these, so they are not cut short.
-        Map<Integer, ByteBuffer> bounds = Map.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(name));
         return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
                 .ofPositionDeletes()
                 .withFormat(FileFormat.PARQUET)
                 .withPath(saved.location())
                 .withFileSizeInBytes(saved.fileSizeInBytes())
-                .withReferencedDataFile(dataFile)
+                .withReferencedDataFile(dataFiles.size() == 1 ? dataFiles.get(0) : null)
                 .withMetrics(new Metrics(
-                        saved.recordCount(), null, saved.valueCounts(), saved.nullValueCounts(), null, bounds, bounds))
+                        saved.recordCount(), null, saved.valueCounts(), saved.nullValueCounts(), null,
+                        boundOf(dataFiles.get(0)), boundOf(dataFiles.get(dataFiles.size() - 1))))
                 .build();
+    }
+
+    /** Older engines find the data files by these, so they are not cut short. */
+    private static Map<Integer, ByteBuffer> boundOf(String dataFile) {
+        return Map.of(MetadataColumns.DELETE_FILE_PATH.fieldId(), ByteBuffer.wrap(dataFile.getBytes(UTF_8)));
     }
 
     private static BatchReader rowsOf(byte[] name, RoaringBitmap mask) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.table.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.table.Table;
@@ -57,7 +58,7 @@ final class SnapshotWriter {
         this.dialect = dialect;
         this.store = store;
         this.shared = shared;
-        this.deletes = new DeleteFiles(shared, dialect.readsDeletionVectors());
+        this.deletes = new DeleteFiles(shared);
     }
 
     /** The result completes once this snapshot's own files, and all the shared ones so far, are durable. */
@@ -73,7 +74,7 @@ final class SnapshotWriter {
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
             }
             manifests.add(deletes.manifestOf(
-                    contents.masks().all(), table.changedAt(), suffix -> newFile(shared, table, suffix)));
+                    contents.masks().all(), dialect.readsDeletionVectors() && hasDeletes(table), table.changedAt(), suffix -> newFile(shared, table, suffix)));
             OutputFile list = newFile(own, table, ".list.avro");
             firstList = firstList == null ? list.location() : firstList;
             ExportedManifest.writeList(list, table.changedAt(), manifests);
@@ -108,6 +109,11 @@ final class SnapshotWriter {
     /** The path of its first snapshot's list, which is gone if the cache has been deleted since. */
     String firstList() {
         return Objects.requireNonNull(firstList);
+    }
+
+    /** Corrections alone leave a table in format 2, since some engines read no other although their library does. */
+    private static boolean hasDeletes(Table table) {
+        return !table.edits().dead().isEmpty() || table.sources().stream().anyMatch(Source::hasOwnersDeletes);
     }
 
     private OutputFile newFile(Uploads uploads, Table table, String suffix) {
