@@ -1,5 +1,14 @@
 package io.fedcat.harness.simulation.world;
 
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.MetadataColumns;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
@@ -29,7 +38,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
-/** Reads what a snapshot's manifests list, less its deletion vectors. It knows nothing of the cut's bounds or dead files. */
+/** Reads what a snapshot's manifests list, less its deletes. It knows nothing of the cut's bounds or dead files. */
 public final class StockEngine {
     private final TableMetadata metadata;
     private final FileIO io = new LocalFiles();
@@ -44,15 +53,15 @@ public final class StockEngine {
         String home = TableCache.homeOf(table).orElseThrow().name();
         StockEngine engine = new StockEngine(metadata);
         try {
-            Map<String, PositionDeleteIndex> vectors = engine.vectors();
+            Map<String, Set<Long>> deletes = engine.deletes();
             for (DataFile file : engine.files()) {
-                PositionDeleteIndex deleted = vectors.getOrDefault(file.path(), PositionDeleteIndex.empty());
+                Set<Long> deleted = deletes.getOrDefault(file.path(), Set.of());
                 try (RowReader rows = TableScan.of(table)
                         .stored(stores, new Split.OfFile(home, file))
                         .rows()) {
                     long number = 0;
                     for (Row row : rows.toList()) {
-                        if (!deleted.isDeleted(number++)) {
+                        if (!deleted.contains(number++)) {
                             seen.add(home, row.values());
                         }
                     }
@@ -75,21 +84,32 @@ public final class StockEngine {
         return files;
     }
 
-    private Map<String, PositionDeleteIndex> vectors() throws IOException {
-        Map<String, PositionDeleteIndex> vectors = new HashMap<>();
+    private Map<String, Set<Long>> deletes() throws IOException {
+        Map<String, Set<Long>> deletes = new HashMap<>();
         for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(io)) {
             try (var listed = ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById())) {
-                for (DeleteFile vector : listed) {
-                    int from = Math.toIntExact(vector.contentOffset());
-                    byte[] blob = Arrays.copyOfRange(
-                            Files.readAllBytes(Path.of(vector.location())),
-                            from,
-                            from + Math.toIntExact(vector.contentSizeInBytes()));
-                    vectors.put(vector.referencedDataFile(), PositionDeleteIndex.deserialize(blob, vector));
+                for (DeleteFile file : listed) {
+                    read(file, (path, row) -> deletes.computeIfAbsent(path, none -> new HashSet<>()).add(row));
                 }
             }
         }
-        return vectors;
+        return deletes;
+    }
+
+    private void read(DeleteFile file, BiConsumer<String, Long> deleted) throws IOException {
+        if (file.format() == FileFormat.PUFFIN) {
+            int from = Math.toIntExact(file.contentOffset());
+            byte[] blob = Arrays.copyOfRange(Files.readAllBytes(Path.of(file.location())), from, from + Math.toIntExact(file.contentSizeInBytes()));
+            PositionDeleteIndex.deserialize(blob, file).forEach(row -> deleted.accept(file.referencedDataFile(), row));
+            return;
+        }
+        List<FileField> fields = FileField.withOrigin(List.of(
+                new FileField(MetadataColumns.DELETE_FILE_PATH.fieldId(), "file_path", ColumnType.parse("string")),
+                new FileField(MetadataColumns.DELETE_FILE_POS.fieldId(), "pos", ColumnType.parse("long"))));
+        DataFile listed = new DataFile(file.location(), file.recordCount(), file.fileSizeInBytes(), Map.of());
+        for (Row row : ParquetReader.open(io, listed, fields).rows().toList()) {
+            deleted.accept((String) Objects.requireNonNull(row.get(0)), (Long) Objects.requireNonNull(row.get(1)));
+        }
     }
 
     private static final class LocalFiles implements FileIO {
