@@ -28,6 +28,8 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.fold.Folder;
@@ -102,6 +104,7 @@ class StockEnginesLongIT {
                 steps.get();
                 checkLookupsByUuid(client, stores, dir, s3.location() + "/keys");
                 checkDeadRows(client, stores, dir, s3.location() + "/edited");
+                checkCorrectedRows(client, stores, dir, s3.location() + "/corrected");
                 checkNestedColumns(client, stores, dir, s3.location() + "/nested");
                 checkAValueThatDoesNotFit(client, stores, dir, s3.location() + "/misfits");
                 checkWhatEnginesWouldMisread(client, stores, dir, s3.location() + "/zeros");
@@ -286,6 +289,45 @@ class StockEnginesLongIT {
                         .isEqualTo("0");
             });
         }
+    }
+
+    /** A row is corrected in each of so many cached files that some share a delete file. */
+    private void checkCorrectedRows(FedcatClient client, Stores stores, Path dir, String files) throws Exception {
+        TableName name = TableName.parse("port.corrected");
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                name,
+                                List.of(
+                                        new ColumnSpec("id", ColumnType.parse("long"), true),
+                                        new ColumnSpec("kg", ColumnType.parse("long"), false)),
+                                List.of(
+                                        SourceSpec.rows(
+                                                "rows", dir.resolve("corrected").toString(), 1),
+                                        SourceSpec.files("files", files)))))
+                .join()
+                .orThrow();
+        WorkerContext context = WorkerContext.of(client, stores, name, "test");
+        for (long first = 0; first < 36_000; first += 3000) {
+            new Ingester(context, "rows")
+                    .write(LongStream.range(first, first + 3000)
+                            .mapToObj(id -> Map.of("id", id, "kg", 1L))
+                            .toList());
+        }
+        new Corrector(context, "rows")
+                .apply(LongStream.range(0, 12)
+                        .mapToObj(file -> Correction.update(Map.of("id", 3001 * file), Map.of("kg", 101L)))
+                        .toList());
+        onAll(engine -> {
+            assertThat(numbers(engine.run("SELECT count(*), sum(kg) FROM fedcat.port.corrected")))
+                    .as("%s", engine)
+                    .isEqualTo(numbers(36_000, 37_200));
+            assertThat(engine.run("SELECT count(*) FROM fedcat.port.corrected"))
+                    .as("%s", engine)
+                    .isEqualTo("36000");
+        });
+        assertThat(engines.get(0).run("SELECT count(*), min(file_format) FROM fedcat.port.corrected.delete_files"))
+                .isEqualTo("8,PARQUET");
     }
 
     /** The front gives such a column a page that cannot be decoded, which no engine may take for nulls. */

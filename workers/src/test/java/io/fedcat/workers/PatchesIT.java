@@ -53,8 +53,8 @@ class PatchesIT extends OnOneTable {
                 Stores reader = new Stores()) {
             Cover atFirst = front.cache(first).complete(first);
             shipments.stores().cache(first).render(first);
- correct(300, Segmenting.WHEN_BUSY);
- correct(1, Segmenting.WHEN_BUSY);
+            correct(300, Segmenting.WHEN_BUSY);
+            correct(1, Segmenting.WHEN_BUSY);
             Table last = shipments.table();
             List<List<?>> expected = inStore(last);
             Files.move(Path.of(last.source(ROWS).location()), dir.resolve("away"));
@@ -62,7 +62,10 @@ class PatchesIT extends OnOneTable {
             CoverExtension.Result extended = extend(front, first, last, atFirst);
 
             assertThat(extended.written()).isEmpty();
-            assertThat(extended.cover().pieces()).extracting(Cover.Piece::file).hasSize(3).containsAll(atFirst.files());
+            assertThat(extended.cover().pieces())
+                    .extracting(Cover.Piece::file)
+                    .hasSize(3)
+                    .containsAll(atFirst.files());
             assertThat(asAnEngine(front, last, extended.cover())).isEqualTo(expected);
             assertThat(renderer.cache(last).render(last).files()).isZero();
             assertThat(asBatches(reader, last, reader.cache(last).available(last)))
@@ -198,7 +201,8 @@ class PatchesIT extends OnOneTable {
             RoaringBitmap mask = scan.maskIfKnown(stores, split).orElseThrow();
             List<Row> all =
                     scan.read(stores, scan.fileToMask(split).orElseThrow()).toList();
-            scan.exactRows(stores, split).ifPresent(rows -> assertThat(rows).isEqualTo(all.size() - mask.getCardinality()));
+            scan.exactRows(stores, split)
+                    .ifPresent(rows -> assertThat(rows).isEqualTo(all.size() - mask.getCardinality()));
             return IntStream.range(0, all.size())
                     .filter(row -> !mask.contains(row))
                     .mapToObj(all::get);

@@ -267,8 +267,12 @@ public final class RowWriter implements AutoCloseable {
                 && columns.schemaId() == table.schema().id()
                 && TableCache.homeOf(table).isPresent()
                 && context.segmenting() != Segmenting.NEVER
-                && (context.segmenting().writes(rows) || stores.cache(table).isBusy(source)
- || (level.has(FormatLevel.LEVEL_13) && TableCache.needsPatches(source) && revisions.stream().anyMatch(next -> !next.corrected().isEmpty())));
+                && (context.segmenting().writes(rows)
+                        || stores.cache(table).isBusy(source)
+                        || (level.has(FormatLevel.LEVEL_13)
+                                && TableCache.needsPatches(source)
+                                && revisions.stream()
+                                        .anyMatch(next -> !next.corrected().isEmpty())));
     }
 
     /**

@@ -10,9 +10,13 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.iceberg.SnapshotExporter;
@@ -117,6 +121,26 @@ class LaggingExportIT {
 
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> check(table).stream().anyMatch(file -> file.contains("/data/")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROWS, FILES})
+    void aLogsRowsShowOnceWhetherOrNotTheyFollowItsPolicyIntoTheRowStore(String to) throws IOException {
+        TestTable table = CATALOG.create("lagging.to_" + to, "a int");
+        Table first = table.cut().table();
+        MovePolicy move = new MovePolicy(ROWS, TimeSpan.parse("2m"), TimeSpan.parse("30s"));
+        table.context()
+                .client()
+                .submit(Commit.of(
+                        "test", new SetMovePolicy(first.name(), first.schema().id(), LOG, move)))
+                .join()
+                .orThrow();
+        table.put(LOG, 0, 10, id -> Map.of("a", 1));
+        check(table);
+
+        table.move(LOG, to);
+
+        assertThat(check(table)).isNotEmpty();
     }
 
     @Test

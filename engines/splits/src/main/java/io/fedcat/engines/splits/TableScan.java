@@ -207,8 +207,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public RoaringBitmap mask(Stores stores, Split split) {
         Source source = table.source(split.source());
         return split instanceof Split.OfCache cached
-                ? RoaringBitmap.or(stores.deadRows()
-                        .maskOfCached(table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached)), stores.hiddenRows().of(table, cached.file(), cached.whole() ? cached.ranges() : List.of(), cached.sieve()))
+                ? RoaringBitmap.or(
+                        stores.deadRows()
+                                .maskOfCached(
+                                        table, source, cached.ranges(), cached.file(), () -> originsOf(stores, cached)),
+                        stores.hiddenRows()
+                                .of(table, cached.file(), cached.whole() ? cached.ranges() : List.of(), cached.sieve()))
                 : stores.deadRows().mask(table, source, ((Split.OfFile) split).file());
     }
 

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
-import io.fedcat.model.FormatLevel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;

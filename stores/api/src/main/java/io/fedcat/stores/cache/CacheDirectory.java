@@ -67,9 +67,9 @@ public interface CacheDirectory {
     BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns);
 
     /** Whether its name says that its rows are in the order of their lanes and positions. */
- boolean isSorted(DataFile file);
+    boolean isSorted(DataFile file);
 
- /** For every row of a file, its lane and its position, as two columns. */
+    /** For every row of a file, its lane and its position, as two columns. */
     BatchReader readPlaces(DataFile file);
 
     /**

@@ -138,7 +138,9 @@ final class FoundRevisions {
                 .mapToDouble(lane -> Math.max(0, shown.end().get(lane) - ends[lane]))
                 .sum();
         boolean isBusy = busySources().contains(rows.name());
-        if (!isBusy && !RowSegments.isLarge(rows) && unindexed < (everTried.contains(rows.name()) ? WORTH_A_REQUEST : 1)) {
+        if (!isBusy
+                && !RowSegments.isLarge(rows)
+                && unindexed < (everTried.contains(rows.name()) ? WORTH_A_REQUEST : 1)) {
             return List.of();
         }
         everTried.add(rows.name());

@@ -1,7 +1,6 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
-import java.util.stream.IntStream;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Decides when a process's writes to a table's row stores go into the cache, which must never hold them up for long. It is safe for any thread. */
 final class RowSegments {
@@ -38,7 +38,10 @@ final class RowSegments {
 
     /** Whether it may have files that are too large to copy for a correction. */
     static boolean isLarge(Source rows) {
-        return IntStream.range(0, rows.lanes().count()).mapToDouble(lane -> LaneRange.shownBy(rows, lane).length()).sum() > RevisionWriter.ALWAYS_COPIED;
+        return IntStream.range(0, rows.lanes().count())
+                        .mapToDouble(lane -> LaneRange.shownBy(rows, lane).length())
+                        .sum()
+                > RevisionWriter.ALWAYS_COPIED;
     }
 
     /** It goes by the cuts of this process's earlier writes, and so costs no request. */
@@ -64,7 +67,10 @@ final class RowSegments {
                         new RevisionWriter(cache, table, rows, staged).write(prefersPatch);
                         return true;
                     },
-                    PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(staged.stream().mapToLong(lane -> lane.added().length()).sum())), late -> {});
+                    PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(staged.stream()
+                            .mapToLong(lane -> lane.added().length())
+                            .sum())),
+                    late -> {});
         } catch (RuntimeException forARendererToMakeUp) {
             failedAtNanos = System.nanoTime();
             LOG.log(

@@ -1,13 +1,13 @@
 package io.fedcat.stores.iceberg;
 
+import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
@@ -30,14 +30,14 @@ final class DeleteFiles {
     private record Written(RoaringBitmap mask, DeleteFile file) {}
 
     private final FileIO io;
-    
+
     private final Map<String, Written> written = new HashMap<>();
     private @Nullable ExportedManifest manifest;
- private boolean asVectors;
+    private boolean asVectors;
 
     DeleteFiles(FileIO io) {
- this.io = io;
- }
+        this.io = io;
+    }
 
     /**
      * The manifest is listed even if it is empty. A scan of a table's changes takes a snapshot to have added only the manifests that carry
@@ -45,9 +45,13 @@ final class DeleteFiles {
      *
      * @param masks by the paths of their data files
      * @param wantsVectors whether to write {@link DeletionVectors}, and not {@link PositionDeletes}
- * @param newFile gives a new file with a suffix
+     * @param newFile gives a new file with a suffix
      */
-    ExportedManifest manifestOf(Map<String, RoaringBitmap> masks, boolean wantsVectors, long snapshotId, Function<String, OutputFile> newFile)
+    ExportedManifest manifestOf(
+            Map<String, RoaringBitmap> masks,
+            boolean wantsVectors,
+            long snapshotId,
+            Function<String, OutputFile> newFile)
             throws IOException {
         Set<DeleteFile> outdated = Collections.newSetFromMap(new IdentityHashMap<>());
         written.forEach((path, known) -> {
@@ -85,7 +89,8 @@ final class DeleteFiles {
                 file,
                 snapshotId,
                 Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
-        List<DeleteFile> files = written.values().stream().map(Written::file).distinct().toList();
+        List<DeleteFile> files =
+                written.values().stream().map(Written::file).distinct().toList();
         try (writer) {
             files.forEach(writer::add);
         }

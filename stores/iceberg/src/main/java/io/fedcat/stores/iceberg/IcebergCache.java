@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
@@ -10,6 +9,7 @@ import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DecodedRange;
 import io.fedcat.stores.cache.Futures;
+import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Sieve;
@@ -66,7 +66,7 @@ final class IcebergCache implements CacheDirectory {
     private static final Pattern NAME = Pattern.compile("(?:r(\\d{1,18})-)?v(0\\d{18})-.*");
     private static final Executor DELETERS = new SharedThreads("cache-deleter", 16);
     private static final int DELETIONS_IN_A_ROW = 16;
- private static final String SORTED = ".sorted";
+    private static final String SORTED = ".sorted";
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -122,7 +122,9 @@ final class IcebergCache implements CacheDirectory {
             List<Selection> copied,
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read) {
-        boolean sorted = vouching.isPresent() && copied.isEmpty() && new LaneRanges(fresh).toList().equals(fresh);
+        boolean sorted = vouching.isPresent()
+                && copied.isEmpty()
+                && new LaneRanges(fresh).toList().equals(fresh);
         return write(version, sorted ? SORTED : "", columns, draft -> {
             copied.forEach(draft::add);
             try (BatchReader rows = CachedRows.fresh(fresh, read)) {

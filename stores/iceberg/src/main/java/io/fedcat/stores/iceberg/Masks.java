@@ -64,15 +64,19 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
                 .forEach(piece -> add(
                         masks,
                         piece.file().path(),
-                        RoaringBitmap.or(stores.deadRows()
-                                .maskOfCached(
-                                        table,
-                                        table.source(piece.source()),
-                                        piece.ranges(),
-                                        unranged(piece.file()),
-                                        () -> stores.files(
-                                                        table, table.editStore().orElseThrow())
-                                                .originsOf(unranged(piece.file()))), stores.hiddenRows().of(table, piece.file().listed(), piece.ranges(), piece.sieve()))));
+                        RoaringBitmap.or(
+                                stores.deadRows()
+                                        .maskOfCached(
+                                                table,
+                                                table.source(piece.source()),
+                                                piece.ranges(),
+                                                unranged(piece.file()),
+                                                () -> stores.files(
+                                                                table,
+                                                                table.editStore()
+                                                                        .orElseThrow())
+                                                        .originsOf(unranged(piece.file()))),
+                                stores.hiddenRows().of(table, piece.file().listed(), piece.ranges(), piece.sieve()))));
         return new Masks(stored, masks);
     }
 

@@ -1,9 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.apache.iceberg.types.Comparators;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
@@ -16,8 +12,10 @@ import io.fedcat.stores.row.Origin;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -26,6 +24,7 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Comparators;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,21 +41,23 @@ final class PositionDeletes {
     private PositionDeletes() {}
 
     static Map<String, DeleteFile> write(FileIO io, Supplier<String> newPath, Map<String, RoaringBitmap> masks) {
-        List<String> sorted = masks.keySet().stream().sorted(Comparators.charSequences()).toList();
+        List<String> sorted =
+                masks.keySet().stream().sorted(Comparators.charSequences()).toList();
         Map<String, DeleteFile> files = new ConcurrentHashMap<>();
         int count = Math.min(MOST_FILES, sorted.size());
         IntStream.range(0, count).parallel().forEach(i -> {
             List<String> paths = sorted.subList(i * sorted.size() / count, (i + 1) * sorted.size() / count);
-                    DeleteFile file = write(io, newPath.get(), paths, masks);
-                    paths.forEach(path -> files.put(path, file));
-                });
+            DeleteFile file = write(io, newPath.get(), paths, masks);
+            paths.forEach(path -> files.put(path, file));
+        });
         return files;
     }
 
     private static DeleteFile write(FileIO io, String path, List<String> dataFiles, Map<String, RoaringBitmap> masks) {
         DataFile saved;
         try (Draft draft = new Draft(io, FIELDS, path);
-                BatchReader rows = BatchReader.concat(dataFiles, file -> rowsOf(file.getBytes(UTF_8), Objects.requireNonNull(masks.get(file))))) {
+                BatchReader rows = BatchReader.concat(
+                        dataFiles, file -> rowsOf(file.getBytes(UTF_8), Objects.requireNonNull(masks.get(file))))) {
             draft.addAll(rows);
             saved = draft.save();
         }
@@ -67,8 +68,13 @@ final class PositionDeletes {
                 .withFileSizeInBytes(saved.fileSizeInBytes())
                 .withReferencedDataFile(dataFiles.size() == 1 ? dataFiles.get(0) : null)
                 .withMetrics(new Metrics(
-                        saved.recordCount(), null, saved.valueCounts(), saved.nullValueCounts(), null,
-                        boundOf(dataFiles.get(0)), boundOf(dataFiles.get(dataFiles.size() - 1))))
+                        saved.recordCount(),
+                        null,
+                        saved.valueCounts(),
+                        saved.nullValueCounts(),
+                        null,
+                        boundOf(dataFiles.get(0)),
+                        boundOf(dataFiles.get(dataFiles.size() - 1))))
                 .build();
     }
 

@@ -55,13 +55,13 @@ final class RowsKept {
             Source before = earlier.source(source.name());
             if (source.kind() == SourceKind.FILES) {
                 balance += rowsAdded(before.files(), source.files());
-            
+
             } else if (CoverExtension.movesIntoRows(later, source)) {
                 // The cover has dropped those rows, so none may have gone to files against the policy.
                 if (!before.lanes().start().equals(source.lanes().start()) && !haveSameFiles(earlier, later)) {
- return false;
- }
- } else if (!before.lanes().start().equals(source.lanes().start())) {
+                    return false;
+                }
+            } else if (!before.lanes().start().equals(source.lanes().start())) {
                 for (Cover.Piece piece : cover.pieces()) {
                     long left = piece.source().equals(source.name())
                                     && !piece.sieve().isPatch()

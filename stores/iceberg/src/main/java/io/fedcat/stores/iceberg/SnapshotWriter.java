@@ -1,8 +1,8 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.table.Source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.TableCache;
@@ -74,7 +74,10 @@ final class SnapshotWriter {
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
             }
             manifests.add(deletes.manifestOf(
-                    contents.masks().all(), dialect.readsDeletionVectors() && hasDeletes(table), table.changedAt(), suffix -> newFile(shared, table, suffix)));
+                    contents.masks().all(),
+                    dialect.readsDeletionVectors() && hasDeletes(table),
+                    table.changedAt(),
+                    suffix -> newFile(shared, table, suffix)));
             OutputFile list = newFile(own, table, ".list.avro");
             firstList = firstList == null ? list.location() : firstList;
             ExportedManifest.writeList(list, table.changedAt(), manifests);

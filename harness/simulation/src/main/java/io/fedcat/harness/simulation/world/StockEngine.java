@@ -1,23 +1,17 @@
 package io.fedcat.harness.simulation.world;
 
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.MetadataColumns;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.simulation.model.Sighting;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
@@ -26,11 +20,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -89,7 +89,10 @@ public final class StockEngine {
         for (ManifestFile manifest : metadata.currentSnapshot().deleteManifests(io)) {
             try (var listed = ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById())) {
                 for (DeleteFile file : listed) {
-                    read(file, (path, row) -> deletes.computeIfAbsent(path, none -> new HashSet<>()).add(row));
+                    read(
+                            file,
+                            (path, row) -> deletes.computeIfAbsent(path, none -> new HashSet<>())
+                                    .add(row));
                 }
             }
         }
@@ -99,7 +102,10 @@ public final class StockEngine {
     private void read(DeleteFile file, BiConsumer<String, Long> deleted) throws IOException {
         if (file.format() == FileFormat.PUFFIN) {
             int from = Math.toIntExact(file.contentOffset());
-            byte[] blob = Arrays.copyOfRange(Files.readAllBytes(Path.of(file.location())), from, from + Math.toIntExact(file.contentSizeInBytes()));
+            byte[] blob = Arrays.copyOfRange(
+                    Files.readAllBytes(Path.of(file.location())),
+                    from,
+                    from + Math.toIntExact(file.contentSizeInBytes()));
             PositionDeleteIndex.deserialize(blob, file).forEach(row -> deleted.accept(file.referencedDataFile(), row));
             return;
         }

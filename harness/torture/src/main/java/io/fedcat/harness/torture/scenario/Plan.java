@@ -2,7 +2,6 @@ package io.fedcat.harness.torture.scenario;
 
 import io.fedcat.model.FormatLevel;
 import java.net.URI;
-import io.fedcat.model.FormatLevel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
