@@ -1,5 +1,7 @@
 package io.fedcat.engines.duckdb;
 
+import io.fedcat.workers.Segmenting;
+import io.fedcat.workers.correct.Corrector;
 import static io.fedcat.engines.duckdb.TestCatalog.row;
 import static io.fedcat.engines.duckdb.TestTable.FILES;
 import static io.fedcat.engines.duckdb.TestTable.LOG;
@@ -119,18 +121,26 @@ class CacheIT {
     }
 
     @Test
-    void aCorrectionInALongLaneDecodesOneRowAndCopiesOneFile() {
+    void aCorrectionWithoutAPatchDecodesOneRowAndCopiesOneFileOfALongLane() {
         TestTable table = CATALOG.create("t.long_lanes", "note string");
         table.put(ROWS, 0, 280_000, id -> Map.of());
         render(table);
 
-        table.correct(Correction.update(Map.of("id", 7), Map.of("note", "corrected")));
+        new Corrector(table.context().withSegmenting(Segmenting.NEVER), ROWS)
+                .apply(List.of(Correction.update(Map.of("id", 7), Map.of("note", "corrected"))));
 
         assertThat(CATALOG.query("SELECT count(*), count(note) FROM t.long_lanes"))
                 .containsExactly(row(280_000L, 1L));
         TableCache.Progress progress = render(table);
         assertThat(progress).extracting("files", "decoded").containsExactly(1, 1L);
         assertThat(progress.copied()).as("of a lane of 140,000 rows").isLessThan(100_000);
+
+        table.correct(Correction.update(Map.of("id", 7), Map.of("note", "patched")));
+        table.correct(Correction.deletion(Map.of("id", 8)));
+
+        assertThat(available(table).gaps()).isEmpty();
+        assertThat(CATALOG.query("SELECT count(*), min(note) FROM t.long_lanes")).containsExactly(row(279_999L, "patched"));
+        assertThat(CATALOG.query("SELECT count(*) FROM t.long_lanes")).containsExactly(row(279_999L));
     }
 
     @Test
