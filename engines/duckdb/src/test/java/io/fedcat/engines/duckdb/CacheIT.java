@@ -1,7 +1,5 @@
 package io.fedcat.engines.duckdb;
 
-import io.fedcat.workers.Segmenting;
-import io.fedcat.workers.correct.Corrector;
 import static io.fedcat.engines.duckdb.TestCatalog.row;
 import static io.fedcat.engines.duckdb.TestTable.FILES;
 import static io.fedcat.engines.duckdb.TestTable.LOG;
@@ -37,7 +35,9 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -139,7 +139,8 @@ class CacheIT {
         table.correct(Correction.deletion(Map.of("id", 8)));
 
         assertThat(available(table).gaps()).isEmpty();
-        assertThat(CATALOG.query("SELECT count(*), min(note) FROM t.long_lanes")).containsExactly(row(279_999L, "patched"));
+        assertThat(CATALOG.query("SELECT count(*), min(note) FROM t.long_lanes"))
+                .containsExactly(row(279_999L, "patched"));
         assertThat(CATALOG.query("SELECT count(*) FROM t.long_lanes")).containsExactly(row(279_999L));
     }
 
