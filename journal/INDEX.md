@@ -116,11 +116,13 @@
 | [Lost writes and damage in row stores](decisions/lost-writes-in-row-stores.md) | 2027-01-05 | decided |  |
 | [A bad record is published dead](decisions/bad-records.md) | 2027-01-08 | in use |  |
 | [An attached table follows its owner](decisions/a-living-lake.md) | 2027-01-08 | in use |  |
+| [Corrected rows go into patches](decisions/patches.md) | 2027-01-08 | in use |  |
 | [From a Kafka record to Parquet](decisions/log-to-parquet.md) | 2027-01-08 | decided |  |
 | [Proposed definitions](decisions/proposed-definitions.md) | 2027-01-08 | current |  |
 | [Rows enter, leave and change in a row store in bulk](decisions/rows-in-bulk.md) | 2027-01-08 | decided |  |
 | [Struct, list and map columns](decisions/nested-columns.md) | 2027-01-08 | in use |  |
 | [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
+| [Workers sign their cached files](decisions/vouchers.md) | 2027-01-08 | in use |  |
 
 ## Decisions: testing
 

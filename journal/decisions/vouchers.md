@@ -1,6 +1,6 @@
 # Workers sign their cached files
 
-Date: 2027-01-08. Area: stores. Status: in use from format level 13.
+Date: 2027-01-08. Area: stores. Status: in use.
 
 ## The problem
 
