@@ -115,7 +115,10 @@ class RowSegmentsIT extends OnOneTable {
         List<String> copies = new ArrayList<>();
         WorkerContext context = shipments.context("mover", event -> {
             if (event.step() == Step.CLAIMED && !corrected.getAndSet(true)) {
-                shipments.correct(Shipments.setStatus(1500, "late"));
+                Correction late = Shipments.setStatus(1500, "late");
+                new Corrector(shipments.context("corrector").withSegmenting(Segmenting.NEVER), Shipments.ROWS)
+                        .apply(List.of(late));
+                shipments.expectApplied(late);
             } else if (event.step() == Step.COPIED) {
                 copies.add(event.detail());
             }

@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,12 +27,25 @@ final class CacheRequests {
      * @throws StoreException if the store fails, or does not answer in time
      */
     <T> T await(Supplier<T> request, Duration patience, Consumer<T> discard) {
+        return await(request, patience, discard, () -> false);
+    }
+
+    /** @param goesOn whether to wait as long again */
+    <T> T await(Supplier<T> request, Duration patience, Consumer<T> discard, BooleanSupplier goesOn) {
         if (!overdue.isDone()) {
             throw new StoreException("the cache's store has still not answered");
         }
         CompletableFuture<T> reply = CompletableFuture.supplyAsync(request, threads);
         try {
-            return reply.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            while (true) {
+                try {
+                    return reply.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException e) {
+                    if (!goesOn.getAsBoolean()) {
+                        throw e;
+                    }
+                }
+            }
         } catch (TimeoutException e) {
             overdue = reply.thenAccept(discard);
             throw new StoreException("the cache's store did not answer in time", e);

@@ -58,14 +58,16 @@ final class RevisionWriter {
         }
     }
 
-    void write(boolean prefersPatch) {
+    void write(boolean prefersPatch, Effort effort) {
         long began = System.nanoTime();
         List<LaneRange> added = lanes.values().stream().map(StagedRows::added).toList();
         List<CompletableFuture<Chunk>> files = new ArrayList<>();
         new LaneRanges(added)
                 .batches(RenderPlan.MAX_POSITIONS)
-                .forEach(ranges -> files.add(CompletableFuture.supplyAsync(() -> writeAdded(ranges), WRITERS)));
-        forCorrections(prefersPatch).forEach(file -> files.add(CompletableFuture.supplyAsync(file, WRITERS)));
+                .forEach(ranges -> files.add(
+                        CompletableFuture.supplyAsync(() -> effort.doing(() -> writeAdded(ranges)), WRITERS)));
+        forCorrections(prefersPatch)
+                .forEach(file -> files.add(CompletableFuture.supplyAsync(() -> effort.doing(file), WRITERS)));
         RevisionHead head =
                 new RevisionHead(steps, files.stream().map(Futures::await).toList());
         if (System.nanoTime() - began < SegmentWriter.LISTED_FOR.toNanos()) {

@@ -14,10 +14,6 @@ import java.util.stream.IntStream;
 final class RowSegments {
     private static final System.Logger LOG = System.getLogger(RowSegments.class.getName());
 
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
-    /** Busy cores are no reason to give up, since every reader would then give them more work. */
-    private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(5_000);
-
     private static final Duration REST = Duration.ofSeconds(10);
 
     /** A store that grows so fast gets a head for small writes too, since one write without it sends every reader to the store. */
@@ -61,16 +57,16 @@ final class RowSegments {
         if (System.nanoTime() - failedAtNanos < REST.toNanos()) {
             return;
         }
+        Effort effort = new Effort();
         try {
             requests.await(
-                    () -> {
-                        new RevisionWriter(cache, table, rows, staged).write(prefersPatch);
+                    () -> effort.doing(() -> {
+                        new RevisionWriter(cache, table, rows, staged).write(prefersPatch, effort);
                         return true;
-                    },
-                    PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(staged.stream()
-                            .mapToLong(lane -> lane.added().length())
-                            .sum())),
-                    late -> {});
+                    }),
+                    Effort.LOOK_EVERY,
+                    late -> {},
+                    effort::isWorthWaitingFor);
         } catch (RuntimeException forARendererToMakeUp) {
             failedAtNanos = System.nanoTime();
             LOG.log(
