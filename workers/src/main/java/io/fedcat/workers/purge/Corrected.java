@@ -57,6 +57,6 @@ final class Corrected {
                 .collect(Collectors.partitioningBy(
                         name -> outdatedAt.computeIfAbsent(name, first -> table.changedAt()) <= horizon));
         cache.deleteFiles(due.getOrDefault(true, List.of()));
-        return masked.size() + due.getOrDefault(false, List.of()).size();
+        return (long) masked.size() + due.getOrDefault(false, List.of()).size();
     }
 }

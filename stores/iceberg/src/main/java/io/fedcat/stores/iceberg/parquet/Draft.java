@@ -119,7 +119,8 @@ public final class Draft implements AutoCloseable {
 
     void add(OwnFile own) {
         for (RowGroup group : own.groups()) {
-            if (own.hasAllFields() && (group.getNum_rows() >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
+            if (own.hasAllFields()
+                    && (group.getNum_rows() >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
                 endGroup();
                 addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
             } else {
