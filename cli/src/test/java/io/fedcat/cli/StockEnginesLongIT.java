@@ -26,7 +26,10 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.contract.KeyedOrders;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.workers.Segmenting;
+import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
@@ -36,6 +39,7 @@ import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.Publisher;
 import java.io.RandomAccessFile;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -106,6 +110,7 @@ class StockEnginesLongIT {
                 checkDeadRows(client, stores, dir, s3.location() + "/edited");
                 checkCorrectedRows(client, stores, dir, s3.location() + "/corrected");
                 checkNestedColumns(client, stores, dir, s3.location() + "/nested");
+                checkAKeyedTable(client, stores, dir, s3.location() + "/orders");
                 checkAValueThatDoesNotFit(client, stores, dir, s3.location() + "/misfits");
                 checkWhatEnginesWouldMisread(client, stores, dir, s3.location() + "/zeros");
             }
@@ -439,6 +444,32 @@ class StockEnginesLongIT {
                 assertThat(engine.run(query)).as("%s", engine).isEqualTo("1");
             }
         });
+    }
+
+    /** Its rows and their replaced versions lie in the log, then also in segments, in a mover's file and in a rewritten one. */
+    private void checkAKeyedTable(FedcatClient client, Stores stores, Path dir, String files) throws Exception {
+        TableName name = TableName.parse("port.orders");
+        client.submit(Commit.of(
+                        "test", KeyedOrders.creation(name, dir.resolve("orders").toString(), files)))
+                .join()
+                .orThrow();
+        WorkerContext context = WorkerContext.of(client, stores, name, "test").withSegmenting(Segmenting.ALWAYS);
+        Table empty = client.cut(name).join().table();
+        KeyedOrders orders = new KeyedOrders();
+        InstantSource tomorrow = InstantSource.fixed(Instant.now().plus(Duration.ofDays(1)));
+        try (Publisher publisher = new Publisher(context, "log", Duration.ZERO);
+                Mover mover = new Mover(context, Route.of("log", "files").every(Duration.ZERO), tomorrow);
+                Folder folder = new Folder(context, "files", Duration.ZERO, Folder.DEFAULT_TARGET_BYTES)) {
+            for (Worker first : List.of(publisher, publisher, mover, folder)) {
+                first.drain();
+                orders.append(stores.log(empty, empty.source("log")), 5000);
+                publisher.drain();
+                onAll(engine -> orders.answers("fedcat." + name)
+                        .forEach((query, answer) -> assertThat(engine.run(query))
+                                .as("%s on %s", engine, query)
+                                .isEqualTo(answer)));
+            }
+        }
     }
 
     /** It lets a query of a table with a -0.0 through. */

@@ -12,13 +12,16 @@ import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.contract.KeyedOrders;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.Running;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.render.Renderer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -134,6 +138,39 @@ class AgreementLongIT {
                     .containsExactly(List.of("297"));
             assertThat(engine.queryAt(before, totals)).as("%s", engine).containsExactly(List.of("300", "300"));
         }
+    }
+
+    /** Its rows and their replaced versions lie in the log, then also in segments, in a mover's file and in a rewritten one. */
+    @Test
+    void everyEngineShowsEachKeysLatestRow(Engines engines) {
+        LiveTable table = engines.createKeyed("t.orders");
+        Table empty = table.cut().table();
+        KeyedOrders orders = new KeyedOrders();
+        Map<Long, Map<String, String>> byVersion = new TreeMap<>();
+        try (Publisher publisher =
+                new Publisher(table.context().withSegmenting(Segmenting.ALWAYS), LiveTable.LOG, Duration.ZERO)) {
+            for (Runnable first : List.<Runnable>of(
+                    () -> {}, () -> {}, () -> table.moveAll(LiveTable.LOG, LiveTable.FILES), table.folder()::drain)) {
+                first.run();
+                orders.append(table.context().stores().log(empty, empty.source(LiveTable.LOG)), 5000);
+                publisher.drain();
+                byVersion.put(table.cut().version(), orders.answers("[t.orders]"));
+                engines.all().forEach(engine -> assertAnswers(engine, engine::query, orders.answers("[t.orders]")));
+            }
+        }
+        byVersion.entrySet().stream()
+                .skip(1)
+                .limit(1)
+                .forEach(earlier -> engines.all()
+                        .forEach(engine -> assertAnswers(
+                                engine, query -> engine.queryAt(earlier.getKey(), query), earlier.getValue())));
+    }
+
+    private static void assertAnswers(
+            Engine engine, Function<String, List<List<@Nullable String>>> ask, Map<String, String> answers) {
+        answers.forEach((query, answer) -> assertThat(ask.apply(query))
+                .as("%s on %s", engine, query)
+                .containsExactly(List.of(answer.split(",", -1))));
     }
 
     @Test

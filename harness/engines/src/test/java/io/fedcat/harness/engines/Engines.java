@@ -8,8 +8,10 @@ import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.contract.KeyedOrders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -86,6 +88,17 @@ final class Engines implements AutoCloseable {
     /** @param columns each as its name and type. The first is the key. */
     LiveTable create(String name, List<String> columns) {
         return new LiveTable(client, stores, Locations.under(dir.resolve(name)), name, columns);
+    }
+
+    /** A table for {@link KeyedOrders}, in Kafka and S3. */
+    LiveTable createKeyed(String name) {
+        return new LiveTable(
+                client,
+                stores,
+                KeyedOrders.creation(
+                        TableName.parse(name),
+                        kafka.createTopic(name, KeyedOrders.LANES, Map.of()),
+                        s3.location() + "/" + name));
     }
 
     /** As {@link #create}, but in Kafka, PostgreSQL and S3. */

@@ -48,16 +48,23 @@ final class LiveTable {
     private final WorkerContext context;
 
     LiveTable(FedcatClient client, Stores stores, Locations at, String name, List<String> columns) {
-        context = WorkerContext.of(client, stores, TableName.parse(name), "test");
-        commit(new CreateTable(
-                context.table(),
-                columns.stream()
-                        .map(column -> specOf(column, column.equals(columns.get(0))))
-                        .toList(),
-                List.of(
-                        SourceSpec.log(LOG, at.log(), LANES),
-                        SourceSpec.rows(ROWS, at.rows(), LANES),
-                        SourceSpec.files(FILES, at.files()))));
+        this(
+                client,
+                stores,
+                new CreateTable(
+                        TableName.parse(name),
+                        columns.stream()
+                                .map(column -> specOf(column, column.equals(columns.get(0))))
+                                .toList(),
+                        List.of(
+                                SourceSpec.log(LOG, at.log(), LANES),
+                                SourceSpec.rows(ROWS, at.rows(), LANES),
+                                SourceSpec.files(FILES, at.files()))));
+    }
+
+    LiveTable(FedcatClient client, Stores stores, CreateTable creation) {
+        context = WorkerContext.of(client, stores, creation.table(), "test");
+        commit(creation);
     }
 
     WorkerContext context() {
