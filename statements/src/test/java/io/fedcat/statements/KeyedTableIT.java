@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
@@ -38,6 +39,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
@@ -193,6 +195,48 @@ class KeyedTableIT {
         alter(new SchemaEdit.Widen("id", ColumnType.parse("long")));
         send(put(-1, 4, "c"), put(2, 2, "b"));
         assertThat(rows()).containsExactly("-1:c");
+    }
+
+    @Test
+    void aTableWhoseKeysDoNotFitBesideAnothersWaitsUntilThereIsRoom() {
+        create(ORDERED);
+        append(0, IntStream.range(0, 50_000).mapToObj(id -> put(id, 1, "a")).toList());
+        try (KeyMemory.Share ofOtherTables = KeyMemory.OF_PUBLISHERS.reserve(0)) {
+            publish(publisher);
+            ofOtherTables.settle();
+            long room = fill(ofOtherTables);
+            append(
+                    0,
+                    IntStream.range(50_000, 100_000)
+                            .mapToObj(id -> put(id, 1, "a"))
+                            .toList());
+            assertThatThrownBy(publisher::drain).hasMessageContaining("other keyed tables take");
+
+            append(0, List.of(put(0, 2, "b")));
+            assertThatThrownBy(publisher::drain).hasMessageContaining("Raise -Xmx");
+            assertThat(fill(ofOtherTables))
+                    .as("what the refused index gave back")
+                    .isGreaterThan(1 << 20);
+            ofOtherTables.add(-room);
+            publish(publisher);
+            assertThat(rows()).hasSize(100_000).startsWith("0:b");
+
+            fill(ofOtherTables);
+            publisher.close();
+            assertThat(fill(ofOtherTables))
+                    .as("what the closed publisher gave back")
+                    .isGreaterThan(2 << 20);
+        }
+    }
+
+    /** Takes all the room that is left, and says how much that was. */
+    private static long fill(KeyMemory.Share share) {
+        long taken = 0;
+        for (long bytes = KeyMemory.BYTES; bytes > 0; bytes /= 2) {
+            long more = bytes;
+            taken += catchThrowable(() -> share.add(more)) == null ? more : 0;
+        }
+        return taken;
     }
 
     @Test
@@ -421,8 +465,10 @@ class KeyedTableIT {
     }
 
     private static void publish(Publisher one) {
-        try (one) {
+        try {
             one.drain();
+        } finally {
+            one.standDown();
         }
     }
 

@@ -13,9 +13,11 @@ import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMap;
+import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +29,12 @@ import org.jspecify.annotations.Nullable;
  * Knows the live row and the grave of each key of a keyed table, as of one cut. It lies in the heap and is made from the table itself, so
  * losing it changes no answer. A dead origin counts as absent, so statements never need to touch it. One thread at a time may use it.
  */
-public final class KeyIndex {
+public final class KeyIndex implements AutoCloseable {
+    /** A table that did not fit is read again once there is more room, or after this time, since rows may have been deleted. */
+    private static final Duration REFUSED_FOR = Duration.ofMinutes(5);
+
     private final Stores stores;
+    private final KeyMemory memory;
     private final Set<String> graveFiles = new HashSet<>();
 
     private KeyMap rows = new KeyMap(0);
@@ -38,31 +44,77 @@ public final class KeyIndex {
     /** The cut all of whose live rows it has. */
     private @Nullable Table seen;
 
-    public KeyIndex(Stores stores) {
+    private KeyMemory.Share share;
+    private long refusedBytes;
+    private long refusedAtNanos;
+
+    public KeyIndex(Stores stores, KeyMemory memory) {
         this.stores = stores;
+        this.memory = memory;
+        this.share = memory.reserve(0);
     }
 
     /** Brings it to a cut. That reads the rows that others have added, or all of them if it cannot tell which those are. */
     public void follow(Table table) {
+        grow(() -> catchUp(table));
+    }
+
+    /** Takes in a resolution of the last cut that it followed, once that has been saved. */
+    public void apply(Resolution saved, Edit edit) {
+        grow(() -> takeIn(saved, edit));
+    }
+
+    /** Gives its memory back. If it follows a cut again, it reads all rows. */
+    @Override
+    public void close() {
+        seen = null;
+        dead = DeadSet.NONE;
+        rows = new KeyMap(0);
+        graves = new KeyMap(0);
+        share.close();
+        share = memory.reserve(0);
+    }
+
+    /** One that is refused room, or is left half made, must not keep its memory from the other tables. */
+    private void grow(Runnable change) {
+        try {
+            change.run();
+        } catch (RuntimeException e) {
+            if (share.refused() > 0) {
+                refusedBytes = share.refused();
+                refusedAtNanos = System.nanoTime();
+                seen = null;
+            }
+            if (seen == null) {
+                close();
+            }
+            throw e;
+        }
+    }
+
+    private void catchUp(Table table) {
         LiveRows live = LiveRows.keysOf(stores, table);
         Table last = seen;
         if (last != null && continues(last, table)) {
             dead = stores.deadRows().of(table);
             live.forThose(LiveRows.between(last, table), live.eachKey(rows::put));
         } else {
-            seen = null;
-            dead = DeadSet.NONE;
-            rows = new KeyMap(table.schema().orderColumns().size(), origin -> dead.contains(origin));
+            close();
+            if (System.nanoTime() - refusedAtNanos < REFUSED_FOR.toNanos()) {
+                share = memory.reserve(refusedBytes + refusedBytes / 4);
+            }
+            rows = new KeyMap(table.schema().orderColumns().size(), share, origin -> dead.contains(origin));
             forgetGraves(table);
             live.forAll(live.eachKey(rows::put));
             dead = stores.deadRows().of(table);
         }
         followGraves(table);
+        share.settle();
+        refusedBytes = 0;
         seen = table;
     }
 
-    /** Takes in a resolution of the last cut that it followed, once that has been saved. */
-    public void apply(Resolution saved, Edit edit) {
+    private void takeIn(Resolution saved, Edit edit) {
         seen = null;
         saved.rows().forEach((key, version) -> {
             if (!version.isDeleted()) {
@@ -107,7 +159,8 @@ public final class KeyIndex {
     }
 
     private void forgetGraves(Table table) {
-        graves = new KeyMap(table.schema().orderColumns().size());
+        share.add(-graves.bytes());
+        graves = new KeyMap(table.schema().orderColumns().size(), share, origin -> false);
         graveFiles.clear();
     }
 

@@ -53,7 +53,7 @@ public final class Publisher extends Worker {
         } finally {
             // One that cannot reach the log must not keep out a standby that can.
             if (failed) {
-                close();
+                standDown();
             }
         }
     }
@@ -80,6 +80,12 @@ public final class Publisher extends Worker {
 
     @Override
     public void close() {
+        resolver.forget();
+        standDown();
+    }
+
+    /** Lets another publisher take over. It keeps a keyed table's index, so that it can go on at once if none does. */
+    public void standDown() {
         try {
             endTurn();
         } finally {

@@ -16,6 +16,7 @@ import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.workers.WorkerContext;
@@ -77,15 +78,18 @@ final class Resolver {
         return stops.values().stream().map(Stop::advice).findFirst();
     }
 
-    /** For a table that is no longer keyed. */
+    /** For a table that is no longer keyed, or no longer published here. */
     void forget() {
+        if (index != null) {
+            index.close();
+        }
         index = null;
         stops.clear();
     }
 
     Round publish(Turn turn, Screening screening, Table table, Block block, boolean withSegments) {
         Source log = table.source(block.source());
-        KeyIndex keys = index == null ? new KeyIndex(context.stores()) : index;
+        KeyIndex keys = index == null ? new KeyIndex(context.stores(), KeyMemory.OF_PUBLISHERS) : index;
         index = keys;
         // Not under the edit claim, since it may read the whole table.
         keys.follow(table);

@@ -15,6 +15,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.bad.SettingAside;
@@ -55,7 +56,7 @@ final class KeyedSalvage {
     private static Edit resolve(Stores stores, Table left, long token, Publish publish) {
         Source log = left.source(publish.source());
         ChangeRecords format = ChangeRecords.of(left, log);
-        Resolution resolution = new Resolution(left, log, format, new KeyIndex(stores));
+        Resolution resolution = new Resolution(left, log, format, new KeyIndex(stores, new KeyMemory()));
         SettingAside bad = new SettingAside(stores, left, log.name(), publish.token());
         Projection columns = format.decoded().asking(log.setsAside() ? bad : Undecodable.STOP);
         for (LaneRange range : publish.ranges()) {

@@ -19,8 +19,6 @@ public final class KeyMap {
     /** Each grows by itself, so growing takes little time and little more memory. */
     private static final int SHARDS = 1024;
 
-    private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 2;
-
     private static final int HIGH = 0;
     private static final int LOW = 1;
     private static final int ORIGIN = 2;
@@ -37,17 +35,20 @@ public final class KeyMap {
     private final long salt = (2 * MAPS.incrementAndGet() + 1) * 0x9E3779B97F4A7C15L;
 
     private final int width;
+    private final KeyMemory.Share memory;
     private final Predicate<Origin> isGone;
     private final OriginCodes origins = new OriginCodes();
     private final Shard[] shards = new Shard[SHARDS];
     private final AtomicLong bytes = new AtomicLong();
 
+    /** One for a single piece of work, which may take half the heap by itself. */
     public KeyMap(int orderColumns) {
-        this(orderColumns, origin -> false);
+        this(orderColumns, new KeyMemory().reserve(0), origin -> false);
     }
 
     /** @param isGone tells the versions that may be forgotten when room is needed */
-    public KeyMap(int orderColumns, Predicate<Origin> isGone) {
+    public KeyMap(int orderColumns, KeyMemory.Share memory, Predicate<Origin> isGone) {
+        this.memory = memory;
         this.width = ORDER + orderColumns;
         this.isGone = isGone;
         Arrays.setAll(shards, number -> new Shard(8 + number % 8));
@@ -55,14 +56,14 @@ public final class KeyMap {
 
     /** About how many keys a map can hold in this process. */
     public static long mostKeys(int orderColumns) {
-        return MOST_BYTES / (2L * Long.BYTES * (ORDER + orderColumns));
+        return KeyMemory.BYTES / (2L * Long.BYTES * (ORDER + orderColumns));
     }
 
     public @Nullable Version get(Key key) {
         return shardOf(key).get(key);
     }
 
-    /** @throws StoreException if the map would take more than half the heap */
+    /** @throws StoreException if its memory has no room */
     public void put(Key key, Version version) {
         shardOf(key).put(key, version);
     }
@@ -84,6 +85,11 @@ public final class KeyMap {
 
     public long size() {
         return Stream.of(shards).mapToLong(Shard::size).sum();
+    }
+
+    /** What it has taken of its memory. */
+    public long bytes() {
+        return bytes.get();
     }
 
     private Shard shardOf(Key key) {
@@ -159,12 +165,8 @@ public final class KeyMap {
                     .toArray();
             int length = Math.toIntExact(width * Math.max(leastSlots, kept.length * 15L / 8));
             long more = (long) Long.BYTES * (length - old.length);
-            if (bytes.addAndGet(more) > MOST_BYTES) {
-                bytes.addAndGet(-more);
-                throw new StoreException(
-                        "expected the table's keys to fit in half the heap, which holds about %s; found more. Raise -Xmx, by %s MB for each million keys"
-                                .formatted(mostKeys(width - ORDER), 4 * Long.BYTES * width));
-            }
+            memory.add(more);
+            bytes.addAndGet(more);
             slots = new long[length];
             size = kept.length;
             for (int at : kept) {

@@ -91,7 +91,7 @@ final class Upsert implements Step {
                 for (int round = 0; round < rounds; round++) {
                     job.attempt(publisher::round);
                     if (!world.dice().oneIn(3)) {
-                        job.attempt(publisher::close);
+                        job.attempt(publisher::standDown);
                     }
                     job.sleep(Wait.someTime(world));
                 }
