@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-statements</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-engines-iceberg-rest</artifactId>
       <version>${project.version}</version>
     </dependency>

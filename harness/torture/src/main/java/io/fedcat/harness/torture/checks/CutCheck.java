@@ -170,7 +170,7 @@ final class CutCheck {
                 .toList();
         Bounds bounds = source.bounds();
         if (bounds instanceof FileBounds files && files.snapshot() != null) {
-            bounds = new FileBounds(
+            bounds = files.with(
                     new Snapshot(files.snapshot().id(), files.snapshot().metadata(), 0), files.manifests());
         }
         return new Source(source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, bounds);

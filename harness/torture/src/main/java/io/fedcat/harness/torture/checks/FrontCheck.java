@@ -7,6 +7,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Holds the snapshots of the Iceberg REST fronts to the order and the schemas of the catalog. A snapshot's id is the version at which
@@ -16,11 +17,18 @@ record FrontCheck(Evidence evidence, Findings findings) {
     void run() {
         List<SnapshotLoaded> loads =
                 evidence.recording().all(SnapshotLoaded.class).toList();
-        Rising shown = new Rising(loads.stream()
-                .map(load -> new Rising.Reading(load.call().sent(), load.call().received(), load.id(), load)));
         if (!loads.isEmpty()) {
             findings.measure("snapshots loaded from fronts", loads.size());
         }
+        loads.stream()
+                .collect(Collectors.groupingBy(SnapshotLoaded::table))
+                .values()
+                .forEach(this::checkLoadsOfOneTable);
+    }
+
+    private void checkLoadsOfOneTable(List<SnapshotLoaded> loads) {
+        Rising shown = new Rising(loads.stream()
+                .map(load -> new Rising.Reading(load.call().sent(), load.call().received(), load.id(), load)));
         for (SnapshotLoaded load : loads) {
             checkSchema(load);
             Long asked = load.askedVersion();

@@ -22,6 +22,7 @@ public final class Judge {
         new RetentionCheck(evidence, findings).run();
         new FeedCheck(evidence, findings).run();
         new RowCheck(evidence, findings).run();
+        EditCheck.run(evidence, findings);
         new FrontCheck(evidence, findings).run();
         new RestoreCheck(evidence, findings).run();
         new StormCheck(evidence, findings).run();

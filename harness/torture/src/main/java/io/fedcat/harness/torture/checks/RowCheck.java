@@ -13,6 +13,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class RowCheck {
 
     void run() {
         CacheDamage damage = new CacheDamage(evidence.recording());
+        Set<TableName> edited = EditCheck.tablesIn(evidence.recording());
         evidence.recording().all(Scan.class).forEach(scan -> {
             if (damage.excuses(scan)) {
                 findings.count("scans that failed on a cached file which the run had harmed");
@@ -56,7 +58,9 @@ final class RowCheck {
                         Promise.DATA_IS_KEPT, scan.failure() == null, () -> "a pinned cut could not be read: " + scan);
             }
             // After its pin a scan may fail, but it still may not give other rows.
-            if (scan.failure() == null && evidence.replay().covers(scan.version())) {
+            if (scan.failure() == null
+                    && !edited.contains(scan.table())
+                    && evidence.replay().covers(scan.version())) {
                 evidence.replay().at(scan.table(), scan.version()).ifPresent(state -> compare(scan, state));
             }
         });

@@ -21,6 +21,23 @@ record ClientFaults(Wire wire, Tables tables, List<WorkerProcess> workers) {
                 onWorker("recreate-under-frozen-mover", this::recreate));
     }
 
+    List<Fault> ofEditors() {
+        return List.of(
+                onWorker(
+                        "kill-before-edit",
+                        (worker, episode) -> kill(worker, episode, holdEditor(worker, Hold.BEFORE_EDIT))),
+                onWorker(
+                        "freeze-before-edit",
+                        (worker, episode) -> freeze(worker, episode, holdEditor(worker, Hold.BEFORE_EDIT))),
+                onWorker(
+                        "kill-after-edit",
+                        (worker, episode) -> kill(worker, episode, holdEditor(worker, Hold.AFTER_EDIT))));
+    }
+
+    private static String holdEditor(WorkerProcess worker, Hold hold) {
+        return worker.holdMover(hold) ? "" : ", which had nothing to edit";
+    }
+
     private Fault onWorker(String kind, BiFunction<WorkerProcess, Episode, String> deal) {
         return new Fault(
                 kind,

@@ -49,7 +49,19 @@ public final class Nemesis {
             "freeze-mover-after-copy",
             "recreate-under-frozen-mover");
 
+    private static final Set<String> ALSO_WITH_EDITS = Set.of(
+            "kill",
+            "kill-majority",
+            "freeze",
+            "freeze-majority",
+            "isolate",
+            "lost-replies",
+            "kill-worker",
+            "freeze-worker",
+            "freeze-mover-after-copy");
+
     private final Recorder recorder;
+    private final ClientFaults clients;
     private final Progress progress;
     private final List<Fault> faults;
     /** Kept out of the usual deck, so that a seed deals what it always has. */
@@ -64,7 +76,8 @@ public final class Nemesis {
     public Nemesis(Wire wire, Tables tables, List<WorkerProcess> workers, long seed) {
         this.recorder = wire.recorder();
         this.progress = new Progress(wire, tables);
-        this.faults = new ArrayList<>(new ClientFaults(wire, tables, workers).all());
+        this.clients = new ClientFaults(wire, tables, workers);
+        this.faults = new ArrayList<>(clients.all());
         tables.servers().ifPresent(servers -> faults.addAll(new StoreFaults(servers).all()));
         // Random's first draws are much alike for small seeds.
         this.schedule = new Random(new SplittableRandom(seed).nextLong());
@@ -118,6 +131,15 @@ public final class Nemesis {
             faults.addAll(cache.all());
         } else {
             faults.addAll(cache.all());
+            keepTo(kinds);
+        }
+    }
+
+    /** Adds the faults of statements and resolvers. Deals these kinds, or if none is named, those and a few of nodes and workers. */
+    public void troubleEditors(Set<String> kinds) {
+        faults.removeIf(fault -> kinds.isEmpty() && !ALSO_WITH_EDITS.contains(fault.kind()));
+        faults.addAll(clients.ofEditors());
+        if (!kinds.isEmpty()) {
             keepTo(kinds);
         }
     }

@@ -10,6 +10,9 @@ public final class Cargo {
 
     public static final int AMOUNT_COLUMN = 2;
 
+    /** The third column of an edited table, which orders a keyed one's records. */
+    public static final String SEQ = "seq";
+
     private static final long LANE_SIZE = 1_000_000_000L;
 
     private Cargo() {}

@@ -88,6 +88,21 @@ public sealed interface Event {
      */
     record Appended(String location, int lane, long from, long to, Map<String, Integer> salts) implements Event {}
 
+    /** Records for an edited table's log, from a position of one lane on. */
+    record Sent(TableName table, int lane, long from, List<Entry> entries) implements Event {
+        /** @param amount absent if the record deletes its key */
+        public record Entry(
+                long id, long seq, @Omittable @Nullable Long amount) {}
+    }
+
+    /**
+     * What the sender of a statement was told, if anything certain.
+     *
+     * @param rows how many it changed
+     * @param version the one that it named, or 0 for an error
+     */
+    record Told(TableName table, String author, long rows, long version) implements Event {}
+
     /**
      * A reading of all the real rows of a cut.
      *

@@ -56,7 +56,7 @@ final class FaultRun {
         Wire wire = stage.wire();
         Tables tables = stage.tables();
         long firstVersion = stage.createTables();
-        Set<Role> all = EnumSet.allOf(Role.class);
+        Set<Role> all = EnumSet.of(Role.WRITERS, Role.RENDERER, Role.FRONT);
         try (WorkerProcess one = new WorkerProcess("worker-1", all, wire, tables.real(), plan.scratch());
                 WorkerProcess other = new WorkerProcess(
                         plan.earlierJars().isPresent() ? Releases.EARLIER_WORKER : "worker-2",

@@ -16,6 +16,7 @@ public enum Scenario {
     RUSH(RushCheck.SCENARIO),
     OUTAGE(OutageCheck.SCENARIO),
     CACHE("cache"),
+    EDITS("edits"),
     RESTORE("restore"),
     SCHEMA_STORM(StormCheck.SCENARIO),
     PIN("pin"),
@@ -44,6 +45,7 @@ public enum Scenario {
                     case RUSH -> RushRun.play(stage, log);
                     case OUTAGE -> new OutageRun(stage, log).play();
                     case CACHE -> new CacheRun(stage, log).play();
+                    case EDITS -> new EditsRun(stage, log).play();
                     case RESTORE -> RestoreRun.play(stage, log);
                     case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
                     case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);

@@ -28,6 +28,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -107,12 +108,13 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
 
     /** The real table, once it is as wanted. */
     Table awaitTable(String what, Predicate<Table> wanted) {
+        return awaitTable(tables.real(), what, wanted);
+    }
+
+    Table awaitTable(TableName table, String what, Predicate<Table> wanted) {
         Random random = new Random();
         return await(
-                what,
-                () -> wire.cut("inspector", tables.real(), random)
-                        .map(Cut::table)
-                        .filter(wanted));
+                what, () -> wire.cut("inspector", table, random).map(Cut::table).filter(wanted));
     }
 
     <T> T await(String what, Supplier<Optional<T>> attempt) {
@@ -160,7 +162,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         }
         switch (plan.scenario()) {
             // Nodes that are restarted every few seconds would spend most of the machine on compiling.
-            case FAULTS, CACHE, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
+            case FAULTS, CACHE, EDITS, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
             case RUSH -> builder.zones(Rush.zone(0), Rush.zone(1));
             case OUTAGE -> {
                 return builder.replicas(plan.replicas() > 0 ? plan.replicas() : OutageRun.DEFAULT_REPLICAS)

@@ -62,7 +62,7 @@ public final class CutStream {
         }
         if (socket == null) {
             notBefore = Long.MAX_VALUE;
-            http.stream(node, CatalogTag.UNKNOWN)
+            http.stream(node, CatalogTag.UNKNOWN, null)
                     .onSuccess(upgraded -> listen(upgraded.netSocket()))
                     .onFailure(down -> redialLater());
             return;

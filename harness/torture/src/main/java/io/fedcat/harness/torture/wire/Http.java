@@ -3,6 +3,7 @@ package io.fedcat.harness.torture.wire;
 import io.fedcat.client.Credentials;
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
@@ -83,12 +84,15 @@ public final class Http implements AutoCloseable {
     }
 
     /** Opens a call stream to that catalog, and gives the reply that has its socket; see docs/call-stream.md. */
-    Future<HttpClientResponse> stream(Node node, String catalog) {
+    Future<HttpClientResponse> stream(Node node, String catalog, @Nullable String level) {
         RequestOptions upgrade = new RequestOptions()
                 .setURI(Frames.PATH)
                 .putHeader(Headers.CATALOG, catalog)
                 .putHeader("connection", "upgrade")
                 .putHeader("upgrade", Frames.PROTOCOL);
+        if (level != null) {
+            upgrade.putHeader(Headers.LEVEL, level);
+        }
         return client.connect(new HttpConnectOptions()
                         .setHost(node.url().getHost())
                         .setPort(node.url().getPort())
@@ -109,7 +113,11 @@ public final class Http implements AutoCloseable {
     }
 
     CompletableFuture<Reply> get(String caller, Node node, String uri) {
-        return send(caller, node, new RequestOptions().setURI(uri), Buffer.buffer());
+        return send(
+                caller,
+                node,
+                new RequestOptions().setURI(uri).putHeader(Headers.LEVEL, FormatLevel.NEWEST.toString()),
+                Buffer.buffer());
     }
 
     /** It never fails: a request that got no reply says so in its status. */

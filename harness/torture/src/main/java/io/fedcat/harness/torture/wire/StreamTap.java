@@ -45,7 +45,10 @@ final class StreamTap {
 
     /** The node's stream is opened first, since the caller must be told which catalog the node serves. */
     static void relay(HttpServerRequest request, Node node, Http http, Writes writes) {
-        http.stream(node, requireNonNullElse(request.getHeader(Headers.CATALOG), CatalogTag.UNKNOWN))
+        http.stream(
+                        node,
+                        requireNonNullElse(request.getHeader(Headers.CATALOG), CatalogTag.UNKNOWN),
+                        request.getHeader(Headers.LEVEL))
                 .onFailure(down -> request.connection().close())
                 .onSuccess(upgraded -> {
                     NetSocket callee =

@@ -5,6 +5,7 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
@@ -27,6 +28,8 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
     public static final String LOG = "log";
     public static final String ROWS = "rows";
     public static final String FILES = "files";
+    public static final String EDITED = "edited";
+    public static final String KEYED = "keyed";
 
     static final int PAPER_LOG_LANES = 4;
     static final int ROW_LANES = 2;
@@ -39,6 +42,16 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
 
     public TableName real() {
         return new TableName(namespace, "events");
+    }
+
+    /** It has all three stores, and takes statements. Only the scenario of edits has it. */
+    public TableName edited() {
+        return new TableName(namespace, EDITED);
+    }
+
+    /** Likewise, but it follows a change stream, and has no row store. */
+    public TableName keyed() {
+        return new TableName(namespace, KEYED);
     }
 
     public List<TableName> paper() {
@@ -60,7 +73,8 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
     public CreateTable creation(TableName table) {
         String unique = table.name() + "-" + UUID.randomUUID().toString().substring(0, 8);
         String home = stores.resolve(unique) + "/";
-        Optional<RealStores> real = servers.filter(running -> table.equals(real()));
+        boolean hasStores = List.of(real(), edited(), keyed()).contains(table);
+        Optional<RealStores> real = servers.filter(running -> hasStores);
         String log = real.map(running -> running.newLog(unique, logLanes)).orElse(home + LOG);
         String rows = real.map(RealStores::rowStore).orElse(home + ROWS);
         ColumnType number = ColumnType.of(ColumnType.Kind.LONG);
@@ -68,9 +82,23 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
                 table,
                 List.of(new ColumnSpec(Cargo.KEY, number, true), new ColumnSpec(Cargo.AMOUNT, number, false)),
                 List.of(
-                        SourceSpec.log(LOG, log, table.equals(real()) ? logLanes : PAPER_LOG_LANES),
+                        SourceSpec.log(LOG, log, hasStores ? logLanes : PAPER_LOG_LANES),
                         SourceSpec.rows(ROWS, rows, ROW_LANES),
                         SourceSpec.files(FILES, home + FILES)));
+    }
+
+    /** For {@link #edited} or {@link #keyed}. */
+    public CreateTable creationWithSeq(TableName table) {
+        CreateTable plain = creation(table);
+        boolean isKeyed = table.equals(keyed());
+        ColumnSpec seq = new ColumnSpec(Cargo.SEQ, ColumnType.of(ColumnType.Kind.LONG), false);
+        return new CreateTable(
+                table,
+                Stream.concat(plain.columns().stream(), Stream.of(seq)).toList(),
+                plain.sources().stream()
+                        .filter(source -> !isKeyed || !source.name().equals(ROWS))
+                        .toList(),
+                isKeyed ? new UpsertSpec(List.of(Cargo.SEQ), null, 0) : null);
     }
 
     /** One of the tables that nobody reads or writes. Their names come before and after the others'. */

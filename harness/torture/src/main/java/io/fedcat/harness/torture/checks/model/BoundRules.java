@@ -3,11 +3,14 @@ package io.fedcat.harness.torture.checks.model;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -19,10 +22,11 @@ import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * What publishes, corrections, hand-offs and folds do to a table. A forbidden change is noted and applied anyway, so
+ * What publishes, corrections, edits, hand-offs and folds do to a table. A forbidden change is noted and applied anyway, so
  * that one wrong decision is reported once, and not again by every later cut.
  */
 final class BoundRules {
@@ -77,6 +81,7 @@ final class BoundRules {
     TableState correct(TableState state, Correct correct) {
         Source source = state.table().source(correct.source());
         int lane = correct.lane();
+        expectNoEditSince(state, correct.editsBefore());
         expectSameReading(state, source, correct.schemaId(), lane, correct.revision());
         List<TableState.Corrected> corrected = new ArrayList<>(state.corrected());
         for (long position : correct.positions()) {
@@ -108,7 +113,7 @@ final class BoundRules {
             FileBounds files = state.table().source(into.source()).files();
             List<Manifest> manifests = new ArrayList<>(files.manifests());
             manifests.add(new Manifest(into.manifest(), into.rows(), handOff.schemaId()));
-            return state.with(into.source(), new FileBounds(files.snapshot(), manifests));
+            return state.with(into.source(), files.with(files.snapshot(), manifests));
         }
         return state;
     }
@@ -123,7 +128,37 @@ final class BoundRules {
             breaches.accept(new Breach(Promise.EVERY_ROW_ONCE, "the file store had moved on to " + files));
         }
         Snapshot snapshot = new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId());
-        return state.with(fold.source(), new FileBounds(snapshot, left));
+        return state.with(fold.source(), files.with(snapshot, left));
+    }
+
+    TableState edit(TableState state, Edit edit) {
+        expectNoEditSince(state, edit.editsBefore());
+        if (edit.readAt() != 0 && state.correctedAt() > edit.readAt()) {
+            breaches.accept(
+                    new Breach(Promise.EDITS_LAST, "it missed the correction of version " + state.correctedAt()));
+        }
+        FileBounds files = state.table().source(edit.source()).files();
+        Edits before = files.edits();
+        List<DeadFile> dead = new ArrayList<>(before.dead());
+        dead.removeIf(file -> edit.absorbs().contains(file.path()));
+        Optional.ofNullable(edit.dead()).ifPresent(dead::add);
+        Optional.ofNullable(edit.graves()).ifPresent(path -> dead.add(new DeadFile(path, 0)));
+        Edits after = new Edits(before.count() + 1, before.resetAt(), before.written() + edit.rows(), dead);
+        if (after.deadOrigins() < before.deadOrigins()) {
+            breaches.accept(new Breach(Promise.EDITS_LAST, "it revives some of " + before));
+        }
+        List<Manifest> manifests = new ArrayList<>(files.manifests());
+        Optional.ofNullable(edit.manifest())
+                .ifPresent(path -> manifests.add(new Manifest(path, edit.rows(), edit.schemaId())));
+        return state.with(edit.source(), files.with(files.snapshot(), manifests).with(after));
+    }
+
+    private void expectNoEditSince(TableState state, long editsBefore) {
+        long count = state.table().edits().count();
+        if (count != editsBefore) {
+            breaches.accept(
+                    new Breach(Promise.EDITS_LAST, "there had been %s edits, not %s".formatted(count, editsBefore)));
+        }
     }
 
     private TableState leave(TableState state, HandOff handOff, LaneRange range) {

@@ -3,6 +3,7 @@ package io.fedcat.harness.torture.checks.model;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -40,6 +41,9 @@ public record Need(long token, TableName table, String source, ClaimKind kind, L
         }
         if (change instanceof Seal seal) {
             return Stream.of(new Need(seal.token(), table, seal.source(), ClaimKind.MOVE, List.of(seal.lane())));
+        }
+        if (change instanceof Edit edit) {
+            return Stream.of(new Need(edit.token(), table, edit.source(), ClaimKind.EDIT, List.of()));
         }
         if (change instanceof Fold fold) {
             return Stream.of(new Need(fold.token(), table, fold.source(), ClaimKind.WRITE, List.of()));

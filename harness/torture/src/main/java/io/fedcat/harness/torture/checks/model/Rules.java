@@ -1,11 +1,13 @@
 package io.fedcat.harness.torture.checks.model;
 
 import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
@@ -67,6 +69,10 @@ public final class Rules {
             long lowest = Collections.min(correct.positions());
             return state.seals().stream().anyMatch(seal -> seal.lane() == correct.lane() && lowest < seal.to());
         }
+        if (change instanceof Correct && code == ErrorCode.CLAIM_HELD) {
+            // Whoever holds the edit claim goes first.
+            return state.table().name().name().equals(Tables.EDITED);
+        }
         long current = state.table().schema().id();
         return code == ErrorCode.SCHEMA_CHANGED
                 && ((change instanceof Correct correct && correct.schemaId() != current)
@@ -93,7 +99,10 @@ public final class Rules {
             return bounds.publish(state, publish);
         }
         if (change instanceof Correct correct) {
-            return bounds.correct(state, correct);
+            return bounds.correct(state, correct).withCorrectionAt(version);
+        }
+        if (change instanceof Edit edit) {
+            return bounds.edit(state, edit);
         }
         if (change instanceof HandOff handOff) {
             return bounds.handOff(state, handOff);

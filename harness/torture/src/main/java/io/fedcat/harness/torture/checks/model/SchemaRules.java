@@ -37,7 +37,14 @@ final class SchemaRules {
         edits.forEach(draft::edit);
         Table old = state.table();
         Table table = new Table(old.name(), old.id(), version, new Schema(version, draft.columns), draft.sources);
-        return new TableState(table, draft.lastColumn, draft.remappedAt, state.corrected(), state.seals(), draft.marks);
+        return new TableState(
+                table,
+                draft.lastColumn,
+                draft.remappedAt,
+                state.correctedAt(),
+                state.corrected(),
+                state.seals(),
+                draft.marks);
     }
 
     static String uniqueInfix(long schemaId) {

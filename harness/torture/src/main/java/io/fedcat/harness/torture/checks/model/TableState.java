@@ -4,6 +4,7 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Bounds;
@@ -23,6 +24,7 @@ import java.util.Map;
  * @param table its id is the version that created it. The catalog's own ids need only be unique.
  * @param lastColumn the highest column id so far
  * @param remappedAt the version of its last remap, or 0
+ * @param correctedAt the version of its last correction, or 0
  * @param corrected the corrections to rows that are still in the row store
  * @param seals those of its seals that still cover a row. Their claims may have ended.
  * @param marks how far a source had got when a column was added: a log's ends, or a row store's revisions
@@ -31,6 +33,7 @@ public record TableState(
         Table table,
         int lastColumn,
         long remappedAt,
+        long correctedAt,
         List<Corrected> corrected,
         List<Seal> seals,
         Map<Added, LaneVector> marks) {
@@ -47,8 +50,10 @@ public record TableState(
         List<Source> sources = create.sources().stream()
                 .map(spec -> emptySource(spec, columns, version))
                 .toList();
-        Table table = new Table(create.table(), version, version, new Schema(version, columns), sources);
-        return new TableState(table, columns.size(), 0, List.of(), List.of(), Map.of());
+        UpsertSpec keyed = create.upsert();
+        Schema schema = new Schema(version, columns, keyed == null ? null : keyed.in(new Schema(version, columns)));
+        Table table = new Table(create.table(), version, version, schema, sources);
+        return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of());
     }
 
     /** The first position or revision of a lane at which a field has values. */
@@ -67,15 +72,20 @@ public record TableState(
     }
 
     TableState with(Table changed) {
-        return new TableState(changed, lastColumn, remappedAt, corrected, seals, marks);
+        return new TableState(changed, lastColumn, remappedAt, correctedAt, corrected, seals, marks);
     }
 
     TableState with(List<Corrected> newCorrected, List<Seal> newSeals) {
-        return new TableState(table, lastColumn, remappedAt, List.copyOf(newCorrected), List.copyOf(newSeals), marks);
+        return new TableState(
+                table, lastColumn, remappedAt, correctedAt, List.copyOf(newCorrected), List.copyOf(newSeals), marks);
     }
 
     TableState with(String source, Bounds bounds) {
         return with(table.with(table.source(source).with(bounds)));
+    }
+
+    TableState withCorrectionAt(long version) {
+        return new TableState(table, lastColumn, remappedAt, version, corrected, seals, marks);
     }
 
     TableState changedAt(long version) {

@@ -23,16 +23,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
 import org.apache.iceberg.io.CloseableIterable;
@@ -156,13 +161,19 @@ public final class IcebergReader implements AutoCloseable {
     private Scan scan(Loaded loaded, Random random) {
         JavaClient.Held held = loaded.snapshot().asCut(loaded.real(), loaded.pinnedUntil());
         TableScan all = TableScan.of(held.cut().table());
+        Map<String, PositionDeleteIndex> vectors = new HashMap<>();
+        BiPredicate<Split, Long> deleted = (split, row) -> vectors.getOrDefault(
+                        ((Split.OfFile) split).file().path(), PositionDeleteIndex.empty())
+                .isDeleted(row);
         List<Scanner.Part> parts = Slice.partition(loaded.real(), random).stream()
-                .map(slice -> new Scanner.Part(all, () -> plan(loaded.table(), slice), slice::contains))
+                .map(slice ->
+                        new Scanner.Part(all, () -> plan(loaded.table(), slice, vectors), slice::contains, deleted))
                 .toList();
         return scanner.scan(held, new Route(Route.Kind.FRONT, loaded.asked()), parts);
     }
 
-    private static Stream<Split> plan(BaseTable table, Slice slice) {
+    /** @param vectors gets the deletion vector of each planned file that has one */
+    private static Stream<Split> plan(BaseTable table, Slice slice, Map<String, PositionDeleteIndex> vectors) {
         List<DataFile> files = new ArrayList<>();
         try (CloseableIterable<FileScanTask> tasks =
                 table.newScan().filter(slice.asExpression()).planFiles()) {
@@ -171,6 +182,14 @@ public final class IcebergReader implements AutoCloseable {
                 // An engine that is told too small a size skips the rest of the file without an error.
                 if (Files.size(Path.of(file.location())) != file.fileSizeInBytes()) {
                     throw new IOException("expected %s bytes in %s".formatted(file.fileSizeInBytes(), file.location()));
+                }
+                for (DeleteFile vector : task.deletes()) {
+                    int from = Math.toIntExact(vector.contentOffset());
+                    byte[] blob = Arrays.copyOfRange(
+                            Files.readAllBytes(Path.of(vector.location())),
+                            from,
+                            from + Math.toIntExact(vector.contentSizeInBytes()));
+                    vectors.put(file.location(), PositionDeleteIndex.deserialize(blob, vector));
                 }
                 files.add(new DataFile(file.location(), file.recordCount(), file.fileSizeInBytes(), Map.of()));
             }

@@ -5,5 +5,7 @@ public enum Role {
     /** A publisher, movers, a corrector, a folder and a collector. */
     WRITERS,
     RENDERER,
-    FRONT
+    FRONT,
+    /** All the workers of the edited and the keyed table, and statements and corrections on both. */
+    EDITORS
 }

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,8 +36,17 @@ import org.jspecify.annotations.Nullable;
 public final class Scanner {
     private static final int LONGEST_WAIT_MS = 9000;
 
-    /** One part of a scan: the wanted rows of some splits. */
-    record Part(TableScan scan, Supplier<Stream<Split>> splits, Predicate<Row> wanted) {}
+    /**
+     * One part of a scan: the wanted rows of some splits.
+     *
+     * @param deleted tells, by their numbers, the rows of a split that an Iceberg snapshot deletes
+     */
+    record Part(
+            TableScan scan, Supplier<Stream<Split>> splits, Predicate<Row> wanted, BiPredicate<Split, Long> deleted) {
+        Part(TableScan scan, Supplier<Stream<Split>> splits, Predicate<Row> wanted) {
+            this(scan, splits, wanted, (split, row) -> false);
+        }
+    }
 
     private final Recorder recorder;
     private final Stores stores;
@@ -134,12 +144,17 @@ public final class Scanner {
     }
 
     private void count(Part part, Map<Integer, Tally.Counter> counters) {
+        try (Stream<Split> splits = part.splits().get()) {
+            splits.toList().forEach(split -> count(part, split, counters));
+        }
+    }
+
+    private void count(Part part, Split split, Map<Integer, Tally.Counter> counters) {
         int columns = part.scan().columns().size();
-        try (Stream<Split> splits = part.splits().get();
-                RowReader rows =
-                        RowReader.concat(splits.toList(), split -> part.scan().read(stores, split))) {
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                if (part.wanted().test(row)) {
+        try (RowReader rows = part.scan().read(stores, split)) {
+            long number = 0;
+            for (Row row = rows.next(); row != null; row = rows.next(), number++) {
+                if (!part.deleted().test(split, number) && part.wanted().test(row)) {
                     counters.computeIfAbsent(
                                     Cargo.lane((Long) requireNonNull(row.get(0))), lane -> new Tally.Counter(columns))
                             .add(row.values());

@@ -24,6 +24,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
@@ -39,8 +40,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +63,9 @@ public final class WorkerMain {
 
     /** On its output, before the URL of its front. */
     static final String FRONT = "front ";
+
+    /** On its output, before the table, the rows, the version and the author of a statement that has ended. */
+    static final String TOLD = "told ";
 
     private static final Duration CLAIM_TTL = Duration.ofMillis(1500);
     private static final Duration EVERY = Duration.ofSeconds(1);
@@ -87,9 +93,10 @@ public final class WorkerMain {
         for (String role : arguments[3].split(",", -1)) {
             switch (Role.valueOf(role)) {
                 case WRITERS -> {
-                    main.workers(context).forEach(Worker::start);
+                    main.workers(context, Optional.of(EVERY)).forEach(Worker::start);
                     new Thread(() -> keepCorrecting(context), "corrector").start();
                 }
+                case EDITORS -> main.startEditors(context);
                 case RENDERER -> new Renderer(context, RENDER_EVERY).start();
                 case FRONT ->
                     System.out.println(FRONT + startFront(arguments[0]).url());
@@ -105,21 +112,51 @@ public final class WorkerMain {
                 ClientOptions.parse(urls).withoutDiscovery(), new Stores(), new Listener(Port.HOST, 0, null, false));
     }
 
-    private List<Worker> workers(WorkerContext plain) {
+    private void startEditors(WorkerContext ofRealTable) {
+        for (String name : List.of(Tables.EDITED, Tables.KEYED)) {
+            TableName table = new TableName(ofRealTable.table().namespace(), name);
+            WorkerContext plain = WorkerContext.of(
+                            ofRealTable.client(), ofRealTable.stores(), table, ofRealTable.name())
+                    .withClaimTtl(CLAIM_TTL);
+            boolean keyed = name.equals(Tables.KEYED);
+            WorkerContext editing = holding(plain, Step.STAGED, Hold.BEFORE_EDIT);
+            workers(
+                            keyed ? editing.withSegmenting(Segmenting.ALWAYS) : plain,
+                            keyed ? Optional.empty() : Optional.of(EVERY.multipliedBy(4)))
+                    .forEach(Worker::start);
+            new Renderer(plain, RENDER_EVERY).start();
+            Clerk clerk = new Clerk(
+                    holding(editing, Step.SAVED, Hold.AFTER_EDIT),
+                    told -> System.out.println(
+                            TOLD + "%s %s %s %s".formatted(told.table(), told.rows(), told.version(), told.author())));
+            new Thread(clerk::keepWorking, "clerk").start();
+        }
+    }
+
+    /** @param stay how long rows stay in the row store, if the table has one */
+    private List<Worker> workers(WorkerContext plain, Optional<Duration> stay) {
         WorkerContext context = holding(plain, Step.COPIED, Hold.AFTER_COPY);
         WorkerContext intoRows = holding(context, Step.COPYING, Hold.BEFORE_STAGING);
-        return List.of(
+        List<Worker> workers = new ArrayList<>(List.of(
                 new Publisher(context, Tables.LOG, Publisher.DEFAULT_EVERY),
                 new Mover(
-                        intoRows, Route.of(Tables.LOG, Tables.ROWS).every(EVERY).lanesPerHandOff(2)),
-                new Mover(
                         context, Route.of(Tables.LOG, Tables.FILES).every(EVERY).lanesPerHandOff(2)),
-                new Mover(
-                        context,
-                        Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(EVERY)),
                 new Folder(context, Tables.FILES, EVERY, FILE_BYTES),
                 new TopicPermits(context, EVERY),
-                new Collector(context, EVERY));
+                new Collector(context, EVERY)));
+        if (stay.isPresent()) {
+            workers.add(
+                    1,
+                    new Mover(
+                            intoRows,
+                            Route.of(Tables.LOG, Tables.ROWS).every(EVERY).lanesPerHandOff(2)));
+            workers.add(
+                    3,
+                    new Mover(
+                            context,
+                            Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(stay.get())));
+        }
+        return workers;
     }
 
     private void obey(BufferedReader orders) throws IOException {
@@ -156,8 +193,8 @@ public final class WorkerMain {
         }
     }
 
-    /** Picks one of a lane's oldest rows, as those are the ones that a mover may be copying. */
-    private static void correctOne(WorkerContext context, Random random) {
+    /** Those of one of the row store's lanes, as they are the ones that a mover may be copying. */
+    static List<Row> oldestRows(WorkerContext context, Random random) {
         Table table = context.client().cut(context.table()).join().table();
         Source rows = table.source(Tables.ROWS);
         LaneBounds bounds = rows.lanes();
@@ -168,10 +205,14 @@ public final class WorkerMain {
                 start,
                 Math.min(start + OLDEST_ROWS, bounds.end().get(lane)),
                 bounds.revision().get(lane));
-        List<Row> found = context.stores()
+        return context.stores()
                 .rows(table, rows)
                 .read(oldest, Projection.all(table, rows))
                 .toList();
+    }
+
+    private static void correctOne(WorkerContext context, Random random) {
+        List<Row> found = oldestRows(context, random);
         if (!found.isEmpty()) {
             long id = (Long) requireNonNull(Dice.any(found, random).get(0));
             Amendment amendment = new Amendment(id, Dice.oneIn(5, random) ? null : random.nextLong());

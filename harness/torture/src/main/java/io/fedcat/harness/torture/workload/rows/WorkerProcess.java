@@ -2,7 +2,9 @@ package io.fedcat.harness.torture.workload.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.harness.torture.history.Event;
 import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.local.Exits;
 import io.fedcat.local.Jvm;
@@ -25,6 +27,7 @@ public final class WorkerProcess implements AutoCloseable {
     private static final Duration HOLD_PATIENCE = Duration.ofSeconds(3);
 
     private final String name;
+    private final Recorder recorder;
     private final ProcessBuilder launcher;
     private final Semaphore held = new Semaphore(0);
     private Process process;
@@ -37,6 +40,7 @@ public final class WorkerProcess implements AutoCloseable {
     /** @param jars of another release, to run in place of this one */
     public WorkerProcess(String name, Set<Role> roles, Wire wire, TableName table, Path dir, Optional<Path> jars) {
         this.name = name;
+        this.recorder = wire.recorder();
         String urls = wire.tapped().nodes().stream().map(URI::toString).collect(Collectors.joining(","));
         launcher = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -120,6 +124,10 @@ public final class WorkerProcess implements AutoCloseable {
             lines.forEach(line -> {
                 if (line.equals(WorkerMain.HELD)) {
                     held.release();
+                } else if (line.startsWith(WorkerMain.TOLD)) {
+                    String[] words = line.substring(WorkerMain.TOLD.length()).split(" ", 4);
+                    recorder.record(new Event.Told(
+                            TableName.parse(words[0]), words[3], Long.parseLong(words[1]), Long.parseLong(words[2])));
                 } else if (line.startsWith(WorkerMain.FRONT)) {
                     front = Optional.of(line.substring(WorkerMain.FRONT.length()));
                 }
