@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
@@ -35,13 +34,7 @@ public record ConnectSink(
 
     /** For Trino's catalog. */
     public String trinoProperties() {
-        return """
-                iceberg.catalog.type=jdbc
-                iceberg.jdbc-catalog.catalog-name=iceberg
-                iceberg.jdbc-catalog.driver-class=org.sqlite.JDBC
-                iceberg.jdbc-catalog.connection-url=%s
-                iceberg.jdbc-catalog.default-warehouse-dir=%s/sink
-                """.formatted(catalogUrl(), s3.location());
+        return new PeerCatalog(home, s3).trinoProperties();
     }
 
     /** Fetches Kafka Connect and the sink, and returns the command that starts them. */
@@ -61,13 +54,13 @@ public record ConnectSink(
                 # Only so often does a task without new records notice that it should commit.
                 offset.flush.interval.ms=5000
                 """.formatted(kafka.address(), home.resolve("offsets")));
-        String bucket = s3.settings().entrySet().stream()
-                .map(setting -> "iceberg.catalog.%s=%s\n".formatted(setting.getKey(), setting.getValue()))
-                .collect(joining());
+        String catalog = new PeerCatalog(home, s3)
+                .properties().entrySet().stream()
+                        .map(setting -> "iceberg.catalog.%s=%s\n".formatted(setting.getKey(), setting.getValue()))
+                        .collect(joining());
         Path connector = Files.writeString(
                 home.resolve("sink.properties"),
-                bucket
-                        + """
+                catalog + """
                 name=sink
                 connector.class=org.apache.iceberg.connect.IcebergSinkConnector
                 tasks.max=%s
@@ -75,19 +68,7 @@ public record ConnectSink(
                 iceberg.tables=%s
                 iceberg.control.commit.interval-ms=%s
                 iceberg.kafka.bootstrap.servers=%s
-                iceberg.catalog.catalog-impl=org.apache.iceberg.jdbc.JdbcCatalog
-                iceberg.catalog.uri=%s
-                iceberg.catalog.jdbc.schema-version=V1
-                iceberg.catalog.warehouse=%s/sink
-                iceberg.catalog.io-impl=org.apache.iceberg.aws.s3.S3FileIO
-                """.formatted(
-                                        tasks,
-                                        table.name(),
-                                        table,
-                                        commitEvery.toMillis(),
-                                        kafka.address(),
-                                        catalogUrl(),
-                                        s3.location()));
+                """.formatted(tasks, table.name(), table, commitEvery.toMillis(), kafka.address()));
         return List.of(
                 Jvm.JAVA.toString(),
                 "-Xmx2g",
@@ -118,22 +99,6 @@ public record ConnectSink(
     }
 
     private JdbcCatalog catalog() {
-        Map<String, String> properties = new HashMap<>(s3.settings());
-        properties.putAll(Map.of(
-                "uri",
-                catalogUrl(),
-                "jdbc.schema-version",
-                "V1",
-                "warehouse",
-                s3.location() + "/sink",
-                "io-impl",
-                "org.apache.iceberg.aws.s3.S3FileIO"));
-        JdbcCatalog catalog = new JdbcCatalog();
-        catalog.initialize("iceberg", properties);
-        return catalog;
-    }
-
-    private String catalogUrl() {
-        return "jdbc:sqlite:" + home.resolve("catalog.db") + "?busy_timeout=30000";
+        return new PeerCatalog(home, s3).open();
     }
 }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One node of stock Trino, whose only plugin is its own Iceberg connector. */
-final class Trino {
+public final class Trino {
     static final String READY = "SERVER STARTED";
 
     private final HttpClient http =
@@ -26,14 +26,14 @@ final class Trino {
     private final String url;
     private final int port;
 
-    Trino(Path home, int port) {
+    public Trino(Path home, int port) {
         this.home = home;
         this.port = port;
         this.url = "http://" + Port.HOST + ":" + port;
     }
 
     /** @param s3 the bucket's settings, by Iceberg's names */
-    void addCatalog(String name, String properties, Map<String, String> s3) throws IOException {
+    public void addCatalog(String name, String properties, Map<String, String> s3) throws IOException {
         write(
                 "etc/catalog/" + name + ".properties",
                 properties
@@ -54,6 +54,11 @@ final class Trino {
 
     /** Fetches Trino, and returns the command that starts it in its home. Maven has its jars, but no launcher and no plugin. */
     List<String> install(Path jdk) throws IOException {
+        return install(jdk, "-Xmx4g", "task.concurrency=4\ntask.max-worker-threads=4\n");
+    }
+
+    /** @param settings more lines for its configuration */
+    public List<String> install(Path jdk, String heap, String settings) throws IOException {
         write("plugin/iceberg/services/META-INF/services/io.trino.spi.Plugin", "io.trino.plugin.iceberg.IcebergPlugin");
         String[] jars = Artifacts.classPath(Trino.class, "trino-iceberg", home).split(File.pathSeparator, -1);
         for (int i = 0; i < jars.length; i++) {
@@ -66,12 +71,10 @@ final class Trino {
                 http-server.http.port=%s
                 http-server.log.enabled=false
                 discovery.uri=%s
-                task.concurrency=4
-                task.max-worker-threads=4
-                """.formatted(port, url));
+                """.formatted(port, url) + settings);
         return List.of(
                 jdk.resolve("bin/java").toString(),
-                "-Xmx4g",
+                heap,
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dconfig=" + config,
@@ -81,8 +84,20 @@ final class Trino {
                         .toString());
     }
 
+    /** Whether it has started, and its one node takes work. */
+    public boolean answers() {
+        try {
+            return !query("system", "SELECT * FROM system.runtime.tasks").isEmpty();
+        } catch (IOException starting) {
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** Runs a query over Trino's client protocol, and returns its rows. */
-    List<JsonArray> query(String catalog, String sql) throws IOException, InterruptedException {
+    public List<JsonArray> query(String catalog, String sql) throws IOException, InterruptedException {
         List<JsonArray> rows = new ArrayList<>();
         JsonObject page = send(HttpRequest.newBuilder(URI.create(url + "/v1/statement"))
                 .header("X-Trino-Catalog", catalog)
@@ -101,9 +116,12 @@ final class Trino {
     }
 
     private JsonObject send(HttpRequest.Builder request) throws IOException, InterruptedException {
-        return new JsonObject(
-                http.send(request.header("X-Trino-User", "bench").build(), HttpResponse.BodyHandlers.ofString())
-                        .body());
+        HttpResponse<String> reply =
+                http.send(request.header("X-Trino-User", "bench").build(), HttpResponse.BodyHandlers.ofString());
+        if (reply.statusCode() != 200) {
+            throw new IOException("Trino answered %s: %s".formatted(reply.statusCode(), reply.body()));
+        }
+        return new JsonObject(reply.body());
     }
 
     private Path write(String name, String text) throws IOException {

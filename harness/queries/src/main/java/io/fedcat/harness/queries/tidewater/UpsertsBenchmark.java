@@ -8,41 +8,42 @@ import io.fedcat.engines.flight.client.SqlServerClient;
 import io.fedcat.harness.queries.Amount;
 import io.fedcat.harness.queries.Benchmark;
 import io.fedcat.harness.queries.Figure;
+import io.fedcat.harness.queries.PeerCatalog;
 import io.fedcat.harness.queries.Report;
 import io.fedcat.harness.queries.Testbed;
-import io.fedcat.local.Patience;
+import io.fedcat.harness.queries.live.Trino;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.stores.KafkaBroker;
+import io.fedcat.local.stores.MinioServer;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.local.stores.StoreServer;
+import io.vertx.core.json.JsonArray;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Feeds a keyed table through Kafka, times how soon the SQL server shows an upsert, and then kills the pool with its index. */
+/** Feeds a keyed table through Kafka, and times how soon an engine shows an upsert, and how long it scans. */
 @Command(
         name = "upserts",
         description = "Time how soon SQL shows the upserts of a keyed table, also after its pool is killed.",
         showDefaultValues = true)
 public final class UpsertsBenchmark extends Benchmark {
-    private static final String TOPIC = "orders";
     private static final String POOL = "pool";
-    private static final Duration GIVE_UP = Duration.ofMinutes(10);
+    private static final String FLINK = "flink";
+    private static final String FRONT = "front";
 
     @Option(names = "--fedcat", paramLabel = "FILE", description = "The bin/fedcat of the build to measure.")
     Path launcher = new Deployment.Options().launcher;
@@ -69,55 +70,69 @@ public final class UpsertsBenchmark extends Benchmark {
     @Nullable
     Path logs;
 
-    private record Acknowledged(int lane, long position, long atNanos) {}
+    @Option(
+            names = "--trino",
+            paramLabel = "JDK",
+            description =
+                    "Ask stock Trino through the Iceberg REST front, in place of the SQL server. It needs a JDK 25. The files are then on S3, and the pool is not killed.")
+    @Nullable
+    Path trinoJdk;
 
-    private final List<UpsertLane> lanes = new ArrayList<>();
-    private final List<String> wrong = new ArrayList<>();
-    private volatile Acknowledged newest = new Acknowledged(0, 0, 0);
-    private volatile boolean feeding = true;
-    private long checked;
+    @Option(
+            names = "--flink",
+            description =
+                    "With --trino: have Flink upsert the same topic into an Iceberg table, and only scan the two tables in turn.")
+    boolean withFlink;
+
+    @Option(
+            names = "--minio",
+            paramLabel = "FILE",
+            description =
+                    "With --trino: serve S3 with this MinIO program. Otherwise Maven fetches S3Proxy, which is slower.")
+    @Nullable
+    Path minio;
+
+    private final List<Figure> figures = new ArrayList<>();
+    private final List<Amount> amounts = new ArrayList<>();
+    private final List<UpsertReader> readers = new ArrayList<>();
+
+    private record Stage(Testbed testbed, KafkaBroker kafka, StoreServer s3, Product product, UpsertFeed feed) {}
 
     @Override
-    protected Report run(Testbed testbed) throws IOException {
-        KafkaBroker kafka = new KafkaBroker(testbed.dir().resolve("kafka"));
-        kafka.sizeForLoad();
-        testbed.start(kafka);
-        Port port = Port.reserveAny();
-        testbed.onClose(port::close);
-        Product product = deploy(testbed, kafka, port);
-        Map<String, Object> config = Map.of(
-                "bootstrap.servers",
-                kafka.address(),
-                "linger.ms",
-                20,
-                "batch.size",
-                128 << 10,
-                "compression.type",
-                "lz4");
-        try (Producer<byte[], byte[]> producer =
-                        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
-                SqlServerClient sql = new SqlServerClient(
-                        URI.create("grpc://" + Port.HOST + ":" + port.number()), Credentials.NONE)) {
-            testbed.say("loading the keys");
-            IntStream.range(0, UpsertLane.COUNT)
-                    .forEach(lane -> lanes.add(new UpsertLane(lane, keys / UpsertLane.COUNT)));
-            IntStream.range(0, keys / UpsertLane.COUNT).forEach(key -> sendToEachLane(producer));
-            producer.flush();
-            IntStream.range(0, UpsertLane.COUNT)
-                    .forEach(lane ->
-                            chase(sql, new Acknowledged(lane, keys / UpsertLane.COUNT - 1, System.nanoTime())));
-            CompletableFuture<?> feed =
-                    CompletableFuture.runAsync(() -> feed(producer), task -> new Thread(task).start());
-            try {
-                return measure(testbed, product, sql);
-            } finally {
-                feeding = false;
-                feed.join();
+    protected Report run(Testbed testbed) throws IOException, InterruptedException {
+        Path jdk = trinoJdk;
+        if (jdk == null && (withFlink || minio != null)) {
+            throw new IOException("expected --flink and --minio only with --trino");
+        }
+        Path dir = testbed.dir();
+        KafkaBroker kafka = new KafkaBroker(dir.resolve("kafka"));
+        StoreServer s3 = minio == null ? new S3Server(dir.resolve("s3")) : new MinioServer(dir.resolve("s3"), minio);
+        StoreServer[] servers = jdk == null ? new StoreServer[] {kafka} : new StoreServer[] {kafka, s3};
+        Stream.of(servers).forEach(StoreServer::sizeForLoad);
+        testbed.start(servers);
+        Product product =
+                deploy(testbed, kafka, jdk == null ? dir.resolve("files").toString() : s3.location() + "/orders");
+        try (UpsertFeed feed = new UpsertFeed(kafka, keys)) {
+            Stage stage = new Stage(testbed, kafka, s3, product, feed);
+            if (jdk == null) {
+                askSqlServer(stage);
+            } else if (withFlink) {
+                compareWithFlink(stage, jdk);
+            } else {
+                askTrino(stage, jdk);
             }
         }
+        return new Report(
+                "%s skewed upserts a second into %s keys, through Kafka into %s."
+                        .formatted(rate, keys, jdk == null ? "local files" : s3 + ", read by stock Trino"),
+                figures,
+                amounts,
+                Map.of(),
+                readers.stream().mapToLong(UpsertReader::checked).sum(),
+                readers.stream().flatMap(reader -> reader.wrong().stream()).toList());
     }
 
-    private Product deploy(Testbed testbed, KafkaBroker kafka, Port sqlPort) throws IOException {
+    private Product deploy(Testbed testbed, KafkaBroker kafka, String files) throws IOException {
         Path dir = testbed.dir();
         Product product =
                 new Product(launcher, dir, logs == null ? dir.resolve("logs") : logs, testbed.writeStoreSettings());
@@ -131,141 +146,179 @@ public final class UpsertsBenchmark extends Benchmark {
                   - {name: log, kind: log, lanes: %s, location: "%s", move: {to: files, leave: 10s, every: 30s}}
                   - {name: files, kind: files, location: "%s"}
                 """.formatted(
-                        UpsertLane.COUNT, kafka.createTopic(TOPIC, UpsertLane.COUNT, Map.of()), dir.resolve("files")));
-        product.run("table", "create", "-f", definition.toString());
+                        UpsertLane.COUNT, kafka.createTopic(UpsertFeed.TOPIC, UpsertLane.COUNT, Map.of()), files));
+        product.run("table", "create", "--no-check", "-f", definition.toString());
         product.startService(POOL, jvmOptions, "workers", "--name", POOL);
-        product.startService("sql", jvmOptions, "sql-server", "--listen", Port.HOST + ":" + sqlPort.number());
-        if (!Patience.until(Patience.LONG, sqlPort::isListenedOn)) {
-            throw new IOException("expected the SQL server to start. Keep its log with --logs");
-        }
         return product;
     }
 
-    private Report measure(Testbed testbed, Product product, SqlServerClient sql) throws IOException {
-        testbed.say("warming up");
-        chaseFor(sql, warmUpSeconds);
-        testbed.say("measuring");
-        Meter meter = new Meter(product::processes);
+    private void askSqlServer(Stage stage) throws IOException {
+        Port port = reservePort(stage);
+        String address = Port.HOST + ":" + port.number();
+        stage.product.startService("sql", jvmOptions, "sql-server", "--listen", address);
+        await("the SQL server to start", stage.product.process("sql"), port::isListenedOn);
+        try (SqlServerClient sql = new SqlServerClient(URI.create("grpc://" + address), Credentials.NONE)) {
+            UpsertReader reader = reader(stage, query -> rowsOf(sql, query));
+            load(stage, reader);
+            timeUpserts(stage, reader, 1000);
+            Duration firstScan = reader.scan();
+
+            stage.testbed.say("killing the pool");
+            long killed = System.nanoTime();
+            stage.product.process(POOL).destroyForcibly();
+            stage.product.process(POOL).onExit().join();
+            stage.product.restart(POOL);
+            reader.chase(stage.feed.nextAcknowledged());
+            // That upsert is from the outage. This one comes after the backlog.
+            reader.chase(stage.feed.nextAcknowledged());
+            double secondsTaken = Crew.since(killed).toMillis() / 1e3;
+            amounts.add(new Amount("From the kill until it has caught up", secondsTaken, "s", null).atMost(60));
+            figures.add(Figure.of("A scan of all rows", List.of(firstScan, reader.scan(), reader.scan())));
+        }
+    }
+
+    private void askTrino(Stage stage, Path jdk) throws IOException {
+        Trino trino = startTrino(stage, jdk, Map.of());
+        UpsertReader reader = reader(stage, query -> rowsOf(trino, FRONT, query));
+        load(stage, reader);
+        timeUpserts(stage, reader, 2000);
+        figures.add(Figure.of(
+                "A scan of all rows", Stream.generate(reader::scan).limit(5).toList()));
+    }
+
+    /** Flink's table starts as a clean copy of the keys, so that only the upserts' own deletes slow its scans. */
+    private void compareWithFlink(Stage stage, Path jdk) throws IOException, InterruptedException {
+        FlinkUpserts flink =
+                new FlinkUpserts(new PeerCatalog(stage.testbed.dir().resolve(FLINK), stage.s3), stage.kafka);
+        List<String> command = flink.install(stage.feed.keysPerLane());
+        Trino trino = startTrino(stage, jdk, Map.of(FLINK, flink.catalog().trinoProperties()));
+        UpsertReader ours = reader(stage, query -> rowsOf(trino, FRONT, query));
+        UpsertReader theirs = reader(stage, query -> rowsOf(trino, FLINK, query));
+        load(stage, ours);
+        stage.testbed.say("copying the keys into Flink's table");
+        stage.product.startPeer(FLINK, command);
+        ProcessHandle job = stage.product.process(FLINK);
+        await("Flink to create its table", job, () -> flink.records().isPresent());
+        trino.query(FLINK, "INSERT INTO shop.orders SELECT * FROM %s.shop.orders".formatted(FRONT));
+        long loaded = flink.records().orElseThrow();
+
+        stage.feed.start(rate);
+        stage.testbed.say("warming up");
+        scanInTurn(ours, theirs, warmUpSeconds / 2, "to warm up");
+        figures.add(scanInTurn(ours, theirs, warmUpSeconds / 2, "before its first commit")
+                .get(1));
+        if (flink.records().orElseThrow() > loaded) {
+            figures.clear();
+        }
+        await("Flink to commit upserts", job, () -> flink.records().orElseThrow() > loaded);
+        List<Figure> scans = metered(stage, () -> scanInTurn(ours, theirs, seconds, "under the upserts"));
+        boolean met = 2 * scans.get(0).medianMs() <= scans.get(1).medianMs();
+        figures.add(scans.get(0).withTarget("half of Flink's median", met));
+        figures.add(scans.get(1));
+        long upserts = flink.records().orElseThrow() - loaded;
+        amounts.add(new Amount("Upserts in Flink's table at the end", upserts / 1e6, "million", null));
+    }
+
+    private static List<Figure> scanInTurn(UpsertReader ours, UpsertReader theirs, int forSeconds, String when) {
+        List<Duration> ofOurs = new ArrayList<>();
+        List<Duration> ofTheirs = new ArrayList<>();
+        long began = System.nanoTime();
+        do {
+            ofOurs.add(ours.scan());
+            ofTheirs.add(theirs.scan());
+        } while (Crew.since(began).toSeconds() < forSeconds);
+        return List.of(
+                Figure.of("A scan through the front " + when, ofOurs),
+                Figure.of("A scan of Flink's table " + when, ofTheirs));
+    }
+
+    private Trino startTrino(Stage stage, Path jdk, Map<String, String> otherCatalogs) throws IOException {
+        stage.testbed.say("starting the front and Trino");
+        Port front = reservePort(stage);
+        stage.product.startService(FRONT, jvmOptions, "iceberg-rest", "--port", Integer.toString(front.number()));
+        Path home = stage.testbed.dir().resolve("trino");
+        Trino trino = new Trino(home, reservePort(stage).number());
+        Map<String, String> catalogs = new HashMap<>(otherCatalogs);
+        catalogs.put(
+                FRONT,
+                "iceberg.catalog.type=rest\niceberg.rest-catalog.uri=http://%s:%s\n"
+                        .formatted(Port.HOST, front.number()));
+        for (Map.Entry<String, String> catalog : catalogs.entrySet()) {
+            trino.addCatalog(catalog.getKey(), catalog.getValue(), stage.s3.settings());
+        }
+        String directories = "plugin.dir=%1$s/plugin\ncatalog.config-dir=%1$s/etc/catalog\n".formatted(home);
+        stage.product.startPeer("trino", trino.install(jdk, "-Xmx12g", directories));
+        await("the front to start", stage.product.process(FRONT), front::isListenedOn);
+        await("Trino to start", stage.product.process("trino"), trino::answers);
+        return trino;
+    }
+
+    private static void load(Stage stage, UpsertReader reader) {
+        stage.testbed.say("loading the keys");
+        reader.awaitEachKey();
+    }
+
+    private void timeUpserts(Stage stage, UpsertReader reader, int targetMs) {
+        stage.feed.start(rate);
+        stage.testbed.say("warming up");
+        reader.chaseFor(warmUpSeconds);
+        Figure fresh = Figure.of(
+                "From an acknowledgement to an answer with the upsert", metered(stage, () -> reader.chaseFor(seconds)));
+        figures.add(fresh.withTarget("a p99 of %s ms".formatted(targetMs), fresh.p99Ms() <= targetMs));
+        figures.add(Figure.of("A query for one key", reader.lookups()));
+    }
+
+    private <T> T metered(Stage stage, Supplier<T> work) {
+        stage.testbed.say("measuring");
+        Meter meter = new Meter(stage.product::processes);
         Map<String, Meter.Use> before = meter.read();
         long began = System.nanoTime();
-        Figure fresh = Figure.of("From an acknowledgement to an answer with the upsert", chaseFor(sql, seconds));
+        T result = work.get();
         double elapsed = Crew.since(began).toMillis() / 1e3;
-        List<Amount> amounts = new ArrayList<>();
         meter.read()
                 .forEach((name, use) -> amounts.add(new Amount(
                         "Used by " + name,
                         (use.cpuSeconds() - requireNonNull(before.get(name)).cpuSeconds()) / elapsed,
                         "cores",
                         null)));
-        Duration firstScan = scan(sql);
-
-        testbed.say("killing the pool");
-        long killed = System.nanoTime();
-        product.process(POOL).destroyForcibly();
-        product.process(POOL).onExit().join();
-        product.restart(POOL);
-        chase(sql, nextAcknowledged());
-        // That upsert is from the outage. This one comes after the backlog.
-        chase(sql, nextAcknowledged());
-        amounts.add(new Amount(
-                        "From the kill until it has caught up",
-                        Crew.since(killed).toMillis() / 1e3,
-                        "s",
-                        null)
-                .atMost(60));
-        return new Report(
-                "%s skewed upserts a second into %s keys, through Kafka into local files.".formatted(rate, keys),
-                List.of(
-                        fresh.withTarget("a p99 of 1000 ms", fresh.p99Ms() <= 1000),
-                        Figure.of("A scan of all rows", List.of(firstScan, scan(sql), scan(sql)))),
-                amounts,
-                Map.of(),
-                checked,
-                wrong);
+        return result;
     }
 
-    private void feed(Producer<byte[], byte[]> producer) {
-        long began = System.nanoTime();
-        for (long sent = 0; feeding; sent += UpsertLane.COUNT) {
-            while (sent * 1000 > Crew.since(began).toMillis() * rate) {
-                LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    private UpsertReader reader(Stage stage, UpsertReader.Engine engine) {
+        UpsertReader reader = new UpsertReader(stage.feed, engine);
+        readers.add(reader);
+        return reader;
+    }
+
+    private static Port reservePort(Stage stage) {
+        Port port = Port.reserveAny();
+        stage.testbed.onClose(port::close);
+        return port;
+    }
+
+    private static void await(String what, ProcessHandle process, BooleanSupplier condition) throws IOException {
+        for (long began = System.nanoTime(); !condition.getAsBoolean(); ) {
+            if (!process.isAlive() || Crew.since(began).compareTo(UpsertFeed.GIVE_UP) > 0) {
+                throw new IOException("expected %s. Keep its log with --logs".formatted(what));
             }
-            sendToEachLane(producer);
+            LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
         }
     }
 
-    private void sendToEachLane(Producer<byte[], byte[]> producer) {
-        for (int lane = 0; lane < UpsertLane.COUNT; lane++) {
-            var unused = producer.send(
-                    new ProducerRecord<>(TOPIC, lane, null, lanes.get(lane).nextRecord()), (saved, failure) -> {
-                        if (failure == null) {
-                            newest = new Acknowledged(saved.partition(), saved.offset(), System.nanoTime());
-                        }
-                    });
-        }
+    private static List<List<?>> rowsOf(Trino trino, String catalog, String query)
+            throws IOException, InterruptedException {
+        return trino.query(catalog, query).stream()
+                .<List<?>>map(JsonArray::getList)
+                .toList();
     }
 
-    private Acknowledged nextAcknowledged() {
-        long began = System.nanoTime();
-        if (!Patience.until(GIVE_UP, () -> newest.atNanos - began > 0)) {
-            throw new IllegalStateException("expected Kafka to acknowledge records; found that it has stopped");
-        }
-        return newest;
-    }
-
-    /** A chase that lasts long stands for all the upserts of that time, so it counts once for each tenth of a second. */
-    private List<Duration> chaseFor(SqlServerClient sql, int forSeconds) {
-        List<Duration> times = new ArrayList<>();
-        for (long began = System.nanoTime(); Crew.since(began).toSeconds() < forSeconds; ) {
-            Duration time = chase(sql, nextAcknowledged());
-            times.addAll(Collections.nCopies(1 + (int) (time.toMillis() / 100), time));
-        }
-        return times;
-    }
-
-    /** Asks for a record's key until the answer has that record or a later one. */
-    private Duration chase(SqlServerClient sql, Acknowledged record) {
-        UpsertLane lane = lanes.get(record.lane);
-        long id = lane.idAt(record.position);
-        boolean isNew = record.position < keys / UpsertLane.COUNT;
-        boolean shown = Patience.until(GIVE_UP, () -> {
-            List<long[]> rows = ask(sql, "SELECT seq FROM shop.orders WHERE id = " + id);
-            if (rows.size() == 1 ? lane.idAt(rows.get(0)[0]) != id : !(isNew && rows.isEmpty())) {
-                wrong.add("expected one of the records of key %s; found %s"
-                        .formatted(id, Arrays.deepToString(rows.toArray())));
-            }
-            return rows.stream().anyMatch(row -> row[0] >= record.position);
-        });
-        if (!shown) {
-            throw new IllegalStateException(
-                    "expected an answer to show %s; found none in %s".formatted(record, GIVE_UP));
-        }
-        return Crew.since(record.atNanos);
-    }
-
-    private Duration scan(SqlServerClient sql) {
-        long began = System.nanoTime();
-        List<long[]> rows = ask(
-                sql,
-                "SELECT id %% %s, max(seq), count(*), sum(seq)::bigint FROM shop.orders GROUP BY 1"
-                        .formatted(UpsertLane.COUNT));
-        if (rows.size() != UpsertLane.COUNT
-                || !rows.stream().allMatch(row -> lanes.get((int) row[0]).leaves(row[1], row[2], row[3]))) {
-            wrong.add("expected each key's latest record; found " + Arrays.deepToString(rows.toArray()));
-        }
-        return Crew.since(began);
-    }
-
-    private List<long[]> ask(SqlServerClient sql, String query) {
-        List<long[]> rows = new ArrayList<>();
+    private static List<List<?>> rowsOf(SqlServerClient sql, String query) {
+        List<List<?>> rows = new ArrayList<>();
         try (RemoteResult result = sql.query(query, null)) {
             for (List<@Nullable Object> row = result.next(); row != null; row = result.next()) {
-                rows.add(row.stream()
-                        .mapToLong(value -> ((Number) requireNonNull(value)).longValue())
-                        .toArray());
+                rows.add(row);
             }
         }
-        checked++;
         return rows;
     }
 }
