@@ -88,12 +88,12 @@ final class Clerk {
                         .map(row -> (Long) requireNonNull(row.get(0)))
                         .toList();
         return Optional.of(new Errand(kind, ids, random.nextLong(1L << 48), (Long)
-                requireNonNull(found.get(0).get(1))));
+                requireNonNull(found.get(0).get(2))));
     }
 
     private List<List<@Nullable Object>> pickBySql() {
         List<List<@Nullable Object>> found = new ArrayList<>();
-        String pick = "SELECT id, seq FROM %s ORDER BY %s LIMIT 5".formatted(context.table(), Dice.any(PICKS, random));
+        String pick = "SELECT * FROM %s ORDER BY %s LIMIT 5".formatted(context.table(), Dice.any(PICKS, random));
         try (QueryResult rows = engine.query(pick, CutSource.newest(context.client()))) {
             for (List<@Nullable Object> row = rows.next(); row != null; row = rows.next()) {
                 found.add(row);
