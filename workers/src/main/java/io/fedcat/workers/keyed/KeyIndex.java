@@ -116,16 +116,17 @@ public final class KeyIndex implements AutoCloseable {
 
     private void takeIn(Resolution saved, Edit edit) {
         seen = null;
-        saved.rows().forEach((key, version) -> {
-            if (!version.isDeleted()) {
-                rows.put(key, version);
-            }
-        });
+        rows.putRowsOf(saved.rows());
         saved.graves().forEach(this::bury);
         if (edit.graves() != null) {
             graveFiles.add(edit.graves());
         }
         seen = saved.tableAfter();
+    }
+
+    void prefetch(List<Key> keys) {
+        rows.prefetch(keys);
+        graves.prefetch(keys);
     }
 
     DeadSet dead() {

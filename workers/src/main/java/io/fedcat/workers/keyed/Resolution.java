@@ -72,11 +72,20 @@ public final class Resolution {
         try (records) {
             for (Batch decoded = records.next(); decoded != null; decoded = records.next()) {
                 Batch batch = format.normalized(decoded);
+                int[] counting = new int[batch.size()];
+                List<Key> ofCounting = new ArrayList<>(batch.size());
                 for (int row = 0; row < batch.size(); row++) {
-                    ChangeRecords.Op op = format.op(decoded, row);
-                    boolean counts = op != ChangeRecords.Op.MESSAGE
-                            && !(hasDead && index.dead().contains(batch.origin(row)));
-                    if (counts && apply(batch, row, op == ChangeRecords.Op.DELETE)) {
+                    if (format.op(decoded, row) != ChangeRecords.Op.MESSAGE
+                            && !(hasDead && index.dead().contains(batch.origin(row)))) {
+                        counting[ofCounting.size()] = row;
+                        ofCounting.add(keys.key(batch, row));
+                    }
+                }
+                index.prefetch(ofCounting);
+                rows.prefetch(ofCounting);
+                for (int i = 0; i < ofCounting.size(); i++) {
+                    int row = counting[i];
+                    if (apply(ofCounting.get(i), batch, row, format.op(decoded, row) == ChangeRecords.Op.DELETE)) {
                         killPositions(range.lane(), next, batch.position(row));
                         next = batch.position(row) + 1;
                     }
@@ -127,8 +136,7 @@ public final class Resolution {
     }
 
     /** Returns whether the record itself is its key's row now. */
-    private boolean apply(Batch batch, int row, boolean deletes) {
-        Key key = keys.key(batch, row);
+    private boolean apply(Key key, Batch batch, int row, boolean deletes) {
         Version record = keys.version(batch, row);
         Version live = liveRow(key);
         if (loses(key, record.order(), deletes, live)) {

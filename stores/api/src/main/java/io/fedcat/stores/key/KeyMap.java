@@ -2,7 +2,9 @@ package io.fedcat.stores.key;
 
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyMap {
     /** Each grows by itself, so growing takes little time and little more memory. */
     private static final int SHARDS = 1024;
+
+    private static final int LONGS_PER_LINE = 8;
+    private static final int KEYS_PER_PREFETCH = 256;
 
     private static final int HIGH = 0;
     private static final int LOW = 1;
@@ -40,6 +45,9 @@ public final class KeyMap {
     private final OriginCodes origins = new OriginCodes();
     private final Shard[] shards = new Shard[SHARDS];
     private final AtomicLong bytes = new AtomicLong();
+
+    @SuppressWarnings("UnusedVariable") // Without it, the compiler would leave a prefetch's reads out.
+    private long prefetched;
 
     /** One for a single piece of work, which may take half the heap by itself. */
     public KeyMap(int orderColumns) {
@@ -68,6 +76,44 @@ public final class KeyMap {
         shardOf(key).put(key, version);
     }
 
+    /**
+     * Brings the slots of a few thousand keys into the processor's cache. In this short loop the misses overlap, while a lookup waits for each.
+     * It takes no lock, since what it reads is of no consequence.
+     */
+    public void prefetch(List<Key> keys) {
+        long read = 0;
+        for (Key key : keys) {
+            long[] slots = shardOf(key).slots;
+            if (slots.length > 0) {
+                int at = firstSlot(slots, key.low());
+                read += slots[at] + slots[Math.min(at + LONGS_PER_LINE, slots.length - 1)];
+            }
+        }
+        prefetched = read;
+    }
+
+    /** Puts another map's versions, but for those of deleted keys. */
+    public void putRowsOf(KeyMap other) {
+        List<Key> keys = new ArrayList<>();
+        List<Version> versions = new ArrayList<>();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            other.shards[shard].forEach((key, version) -> {
+                if (!version.isDeleted()) {
+                    keys.add(key);
+                    versions.add(version);
+                }
+            });
+            if (keys.size() >= KEYS_PER_PREFETCH || shard == SHARDS - 1) {
+                prefetch(keys);
+                for (int i = 0; i < keys.size(); i++) {
+                    put(keys.get(i), versions.get(i));
+                }
+                keys.clear();
+                versions.clear();
+            }
+        }
+    }
+
     /** As {@link Map#merge}. */
     public void merge(Key key, Version version, BinaryOperator<Version> choose) {
         Shard shard = shardOf(key);
@@ -90,6 +136,10 @@ public final class KeyMap {
     /** What it has taken of its memory. */
     public long bytes() {
         return bytes.get();
+    }
+
+    private int firstSlot(long[] slots, long low) {
+        return width * (int) ((((low * salt) >>> Integer.SIZE) * (slots.length / width)) >>> Integer.SIZE);
     }
 
     private Shard shardOf(Key key) {
@@ -150,7 +200,7 @@ public final class KeyMap {
 
         /** Where the key is, or else the free slot for it. */
         private int find(long high, long low) {
-            int at = width * (int) ((((low * salt) >>> Integer.SIZE) * (slots.length / width)) >>> Integer.SIZE);
+            int at = firstSlot(slots, low);
             while (slots[at + ORIGIN] != 0 && (slots[at + LOW] != low || slots[at + HIGH] != high)) {
                 at = at + width == slots.length ? 0 : at + width;
             }
