@@ -993,6 +993,21 @@ components:
         id: {$ref: "#/components/schemas/SchemaId"}
         columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
         upsert: {$ref: "#/components/schemas/Upsert"}
+        layout: {$ref: "#/components/schemas/RowLayout"}
+    RowLayout:
+      description: How workers arrange the rows in the table's files. No answer depends on it.
+      type: object
+      properties:
+        partition_by:
+          type: array
+          maxItems: 8
+          items:
+            type: object
+            required: [column, transform]
+            properties:
+              column: {type: integer, description: Its id.}
+              transform: {enum: [identity, hour, day, month, year]}
+        sort_by: {type: array, maxItems: 8, items: {type: integer}, description: The ids of columns.}
     Upsert:
       description: Only a keyed table has it. Each cut then shows at most one row for each key, and a publish needs an edit before it in its commit.
       type: object
@@ -1155,6 +1170,7 @@ components:
         - $ref: "#/components/schemas/SetBadRecords"
         - $ref: "#/components/schemas/SetMovePolicy"
         - $ref: "#/components/schemas/SetUpsert"
+        - $ref: "#/components/schemas/SetLayout"
         - $ref: "#/components/schemas/SetProgress"
     LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
     LaneRange:
@@ -1358,6 +1374,10 @@ components:
         columns: {type: array, minItems: 1, maxItems: 32768, items: {$ref: "#/components/schemas/ColumnSpec"}}
         sources: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SourceSpec"}}
         upsert: {$ref: "#/components/schemas/UpsertSpec"}
+        partition_by: {$ref: "#/components/schemas/PartitionBy"}
+        sort_by: {$ref: "#/components/schemas/SortBy"}
+    PartitionBy: {type: array, maxItems: 8, items: {type: string}, description: "Columns, or `hour`, `day`, `month` or `year` of one, as in `day(ts)`. It needs format level 13."}
+    SortBy: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Identifier"}, description: It needs format level 13.}
     UpsertSpec:
       description: Makes a table keyed. It needs format level 12.
       type: object
@@ -1486,6 +1506,16 @@ components:
         schema_id: *currentSchema
         upsert: {$ref: "#/components/schemas/UpsertSpec"}
         end: {$ref: "#/components/schemas/LaneVector", description: "That of the table's log when the edit's rows were read."}
+    SetLayout:
+      description: Changes how the rows are arranged in the files. Without either list, they stay as they come.
+      type: object
+      required: [type, table, schema_id]
+      properties:
+        type: {const: set_layout}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        partition_by: {$ref: "#/components/schemas/PartitionBy"}
+        sort_by: {$ref: "#/components/schemas/SortBy"}
     SetProgress:
       description: >-
         Creates, replaces or removes a note, in which repeatable work records how far it has come. It needs `write` and no

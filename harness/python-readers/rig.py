@@ -65,11 +65,12 @@ class Rig:
         assert done.returncode == 0, f"fedcat {arguments}: {done.stderr}"
         return done.stdout
 
-    def create(self, name: str, columns: dict[str, str]) -> str:
+    def create(self, name: str, columns: dict[str, str], **definition: object) -> str:
         """The first column is the key. No row moves until it is told to."""
         lanes: dict[str, Row] = {"log": {"lanes": 2}, "rows": {"lanes": 2}, "files": {}}
         self.run("table", "create", "--no-check", "-f", "-", stdin=json.dumps({
             "table": f"t.{name}",
+            **definition,
             "columns": [{"name": column, "type": kind, "key": i == 0} for i, (column, kind) in enumerate(columns.items())],
             "sources": [{"name": kind, "kind": kind, "location": f"{self.dir}/{name}/{kind}", **more} for kind, more in lanes.items()]}))
         return f"t.{name}"

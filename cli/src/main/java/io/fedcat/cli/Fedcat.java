@@ -32,6 +32,7 @@ import io.fedcat.cli.worker.CorrectCommand;
 import io.fedcat.cli.worker.CorrectorCommand;
 import io.fedcat.cli.worker.FolderCommand;
 import io.fedcat.cli.worker.IngestCommand;
+import io.fedcat.cli.worker.LoadCommand;
 import io.fedcat.cli.worker.MoverCommand;
 import io.fedcat.cli.worker.PublisherCommand;
 import io.fedcat.cli.worker.PurgeCommand;
@@ -81,6 +82,7 @@ public final class Fedcat {
             SchemaCommand.class,
             CutCommand.class,
             IngestCommand.class,
+            LoadCommand.class,
             SalvageCommand.class,
             CorrectCommand.class,
             PurgeCommand.class,

@@ -1,11 +1,7 @@
 package io.fedcat.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.local.Exits;
-import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.PostgresServer;
@@ -22,7 +18,6 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -37,10 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs docs/first-query.md in a shell, on stores that were filled without fedcat. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FirstQueryLongIT {
-    private static final Path GUIDE = Path.of("..", "docs", "first-query.md");
     private static final String TOPIC = "port_calls";
 
     private final Path dir;
+    private final Guide guide;
     private final KafkaBroker kafka;
     private final PostgresServer postgres;
     private final S3Server s3;
@@ -50,6 +45,7 @@ class FirstQueryLongIT {
 
     FirstQueryLongIT(@TempDir Path dir) {
         this.dir = dir;
+        this.guide = new Guide("first-query.md", dir, variables);
         this.kafka = new KafkaBroker(dir.resolve("kafka"));
         this.postgres = new PostgresServer(dir.resolve("postgres"));
         this.s3 = new S3Server(dir.resolve("s3"));
@@ -65,16 +61,16 @@ class FirstQueryLongIT {
             fillTopic();
             fillDatabase();
             fillBucket();
-            installCommand();
+            guide.installCommand();
 
-            List<String> commands = blocks("sh");
-            String output = run(String.join("", commands.subList(1, commands.size())));
+            List<String> commands = guide.blocks("sh");
+            String output = guide.run(String.join("", commands.subList(1, commands.size())));
 
             assertThat(output)
-                    .containsSubsequence(blocks("csv"))
+                    .containsSubsequence(guide.blocks("csv"))
                     .contains("retention.ms=604800000", "No gap")
                     .doesNotContain(" WARN ");
-            assertThat(run("bin/fedcat cut tidewater.port_calls --json"))
+            assertThat(guide.run("bin/fedcat cut tidewater.port_calls --json"))
                     .contains(postgres.location())
                     .doesNotContain(variables.get("DB_PASSWORD"));
             aPartitionThatIsAddedBecomesALane();
@@ -89,7 +85,7 @@ class FirstQueryLongIT {
         }
         produce(2, 6, "Valencia");
 
-        assertThat(run("""
+        assertThat(guide.run("""
                         export FEDCAT_STORES_FILE=$PWD/stores.json
                         bin/fedcat publisher tidewater.port_calls --once
                         bin/fedcat sql --csv "SELECT * FROM tidewater.port_calls WHERE id > 4 ORDER BY id"
@@ -147,34 +143,5 @@ class FirstQueryLongIT {
                 "AWS_REGION", settings.get("client.region"),
                 "AWS_ACCESS_KEY_ID", settings.get("s3.access-key-id"),
                 "AWS_SECRET_ACCESS_KEY", settings.get("s3.secret-access-key")));
-    }
-
-    /** In place of the launcher, which would build everything again. */
-    private void installCommand() throws IOException {
-        String java = Jvm.command(List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + dir), Fedcat.class).stream()
-                .map(word -> "'" + word + "'")
-                .collect(joining(" "));
-        Path command = Files.createDirectory(dir.resolve("bin")).resolve("fedcat");
-        Files.writeString(command, "#!/bin/sh\nexec " + java + " \"$@\"\n");
-        assertThat(command.toFile().setExecutable(true)).isTrue();
-    }
-
-    private String run(String script) throws IOException {
-        ProcessBuilder shell = new ProcessBuilder("bash", "-euc", script)
-                .directory(dir.toFile())
-                .redirectErrorStream(true);
-        shell.environment().putAll(variables);
-        Process process = shell.start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(Exits.await(process)).as(output).isZero();
-        return output.replace("\r", "");
-    }
-
-    private static List<String> blocks(String language) throws IOException {
-        return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(GUIDE))
-                .results()
-                .map(block -> block.group(1))
-                .toList();
     }
 }

@@ -22,6 +22,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SetBadRecords;
+import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.change.SetUpsert;
@@ -135,6 +136,8 @@ public final class Committer {
             return Definitions.setBadRecords(draft, set);
         } else if (change instanceof SetMovePolicy set) {
             return Definitions.setMovePolicy(draft, set);
+        } else if (change instanceof SetLayout set) {
+            return Definitions.setLayout(draft, set);
         } else if (change instanceof SetUpsert set) {
             return KeyedRules.set(draft, set);
         }

@@ -10,14 +10,17 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.LayoutSpec;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SetBadRecords;
+import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.FileBounds;
@@ -52,7 +55,11 @@ final class Definitions {
                 create.table(),
                 draft.newTableId(),
                 0,
-                new Schema(plain.id(), plain.columns(), upsert),
+                new Schema(
+                        plain.id(),
+                        plain.columns(),
+                        upsert,
+                        new LayoutSpec(create.partitionBy(), create.sortBy()).in(plain)),
                 List.of(),
                 draft.catalogId());
         for (SourceSpec spec : create.sources()) {
@@ -208,6 +215,21 @@ final class Definitions {
                 state.with(redefined(table, draft.version(), table.schema().columns(), sources)));
         return new History.Note(
                 "set_move_policy", 0, set.source() + ", " + (set.move() == null ? "not moved" : set.move()));
+    }
+
+    static History.Note setLayout(Draft draft, SetLayout set) {
+        TableState state = draft.get(set.table());
+        Table table = state.table();
+        Schema old = table.schema();
+        SchemaFit.requireReplaceable(table, set.schemaId(), draft.version());
+        RowLayout layout = new LayoutSpec(set.partitionBy(), set.sortBy()).in(old);
+        define(
+                draft,
+                state.with(table.with(
+                        table.changedAt(),
+                        new Schema(draft.version(), old.columns(), old.upsert(), layout),
+                        table.sources())));
+        return new History.Note("set_layout", 0, "partition by " + set.partitionBy() + ", sort by " + set.sortBy());
     }
 
     static History.Note setBadRecords(Draft draft, SetBadRecords set) {
@@ -434,7 +456,10 @@ final class Definitions {
     /** The table under a new schema. */
     static Table redefined(Table table, long version, List<Column> columns, List<Source> sources) {
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
+        RowLayout layout = table.schema().layout();
         return table.with(
-                table.changedAt(), new Schema(version, columns, table.schema().upsert()), sources);
+                table.changedAt(),
+                new Schema(version, columns, table.schema().upsert(), layout == null ? null : layout.within(columns)),
+                sources);
     }
 }

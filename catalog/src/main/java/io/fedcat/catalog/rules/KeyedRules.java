@@ -31,7 +31,13 @@ final class KeyedRules {
         SchemaFit.requireReplaceable(table, set.schemaId(), draft.version());
         Upsert upsert = set.upsert() == null ? null : set.upsert().in(table.schema());
         Table after = table.with(
-                table.changedAt(), new Schema(draft.version(), table.schema().columns(), upsert), table.sources());
+                table.changedAt(),
+                new Schema(
+                        draft.version(),
+                        table.schema().columns(),
+                        upsert,
+                        table.schema().layout()),
+                table.sources());
         KeyedDefinition.require(after);
         if (upsert != null) {
             requireEdit(draft, table, "'fedcat table upsert' makes one");

@@ -19,6 +19,7 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SetLayout;
 import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
@@ -52,6 +53,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -69,7 +71,9 @@ public final class TableCommand extends CatalogCommand {
             TableName table,
             List<ColumnSpec> columns,
             @Omittable List<SourceSpec> sources,
-            @Omittable @Nullable UpsertSpec upsert) {}
+            @Omittable @Nullable UpsertSpec upsert,
+            @Omittable List<String> partitionBy,
+            @Omittable List<String> sortBy) {}
 
     @Command(description = "Create a table from a file such as examples/shipment_events.yaml, or propose such a file.")
     void create(
@@ -110,7 +114,9 @@ public final class TableCommand extends CatalogCommand {
                                 table.table(),
                                 table.columns(),
                                 sources.stream().map(probe::marked).toList(),
-                                table.upsert()))),
+                                table.upsert(),
+                                table.partitionBy(),
+                                table.sortBy()))),
                 "Created " + table.table());
     }
 
@@ -152,7 +158,7 @@ public final class TableCommand extends CatalogCommand {
         print(
                 table,
                 TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table)
-                        + TableText.movePolicies(table) + TableText.upsert(table));
+                        + TableText.movePolicies(table) + TableText.upsert(table) + TableText.layout(table));
     }
 
     @Command(
@@ -310,6 +316,35 @@ public final class TableCommand extends CatalogCommand {
                 name,
                 table -> new SetMovePolicy(name, table.schema().id(), source, move),
                 (move == null ? "Removed" : "Set") + " the move policy of '" + source + "'");
+    }
+
+    @Command(
+            description =
+                    "Say how rows are arranged in the files, or with no option that they stay as they come. The folder rewrites older files.")
+    void layout(
+            @Parameters(index = "0", paramLabel = "TABLE") TableName name,
+            @Option(
+                            names = "--partition-by",
+                            paramLabel = "COLUMN",
+                            split = ",",
+                            description = "A column, or hour(), day(), month() or year() of one.")
+                    @Nullable
+                    List<String> partitionBy,
+            @Option(
+                            names = "--sort-by",
+                            paramLabel = "COLUMN",
+                            split = ",",
+                            description = "The order within each partition.")
+                    @Nullable
+                    List<String> sortBy) {
+        edit(
+                name,
+                table -> new SetLayout(
+                        name,
+                        table.schema().id(),
+                        Objects.requireNonNullElse(partitionBy, List.of()),
+                        Objects.requireNonNullElse(sortBy, List.of())),
+                (partitionBy == null && sortBy == null ? "Removed" : "Set") + " the layout");
     }
 
     @Command(

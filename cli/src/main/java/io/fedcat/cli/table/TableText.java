@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.Text;
+import io.fedcat.model.change.LayoutSpec;
 import io.fedcat.model.report.History;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,19 @@ final class TableText {
                                 ? "the later one wins"
                                 : "ordered by %s. The last %s deletes are remembered"
                                         .formatted(order, upsert.rememberDeletes()));
+    }
+
+    /** A paragraph on how the files' rows are arranged, or nothing. */
+    static String layout(Table table) {
+        LayoutSpec layout = LayoutSpec.of(table.schema());
+        StringJoiner text = new StringJoiner(", and ", "\n\nFiles are ", ".").setEmptyValue("");
+        if (!layout.partitionBy().isEmpty()) {
+            text.add("partitioned by " + String.join(", ", layout.partitionBy()));
+        }
+        if (!layout.sortBy().isEmpty()) {
+            text.add("sorted by " + String.join(", ", layout.sortBy()));
+        }
+        return text.toString();
     }
 
     /** Every lane, or every manifest. */

@@ -100,9 +100,8 @@ public final class IngestCommand extends StoreCommand {
         } else {
             // Parquet is read from its end, which a pipe cannot give.
             Path directory = TemporaryDirectories.create("ingest");
-            try (InputStream input = open(file)) {
-                Files.copy(input, directory.resolve("input"));
-                ingestParquet(context, directory.resolve("input"));
+            try {
+                ingestParquet(context, seekable(file, directory.resolve("input")));
             } finally {
                 Disk.deleteTree(directory);
             }

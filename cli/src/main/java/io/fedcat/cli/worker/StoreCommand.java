@@ -71,6 +71,17 @@ abstract class StoreCommand extends CatalogCommand implements Callable<Integer> 
         }
     }
 
+    /** The file or directory itself, or else a copy of what a pipe gives. */
+    static Path seekable(Path file, Path copy) throws IOException {
+        if (Files.isRegularFile(file) || Files.isDirectory(file)) {
+            return file;
+        }
+        try (InputStream input = open(file)) {
+            Files.copy(input, copy);
+        }
+        return copy;
+    }
+
     static InputStream open(Path file) throws IOException {
         return file.toString().equals("-") ? System.in : Files.newInputStream(file);
     }

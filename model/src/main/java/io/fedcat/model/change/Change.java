@@ -28,6 +28,7 @@ import io.fedcat.model.table.TableName;
     @JsonSubTypes.Type(value = SetBadRecords.class, name = "set_bad_records"),
     @JsonSubTypes.Type(value = SetMovePolicy.class, name = "set_move_policy"),
     @JsonSubTypes.Type(value = SetUpsert.class, name = "set_upsert"),
+    @JsonSubTypes.Type(value = SetLayout.class, name = "set_layout"),
     @JsonSubTypes.Type(value = SetProgress.class, name = "set_progress")
 })
 public sealed interface Change
@@ -47,6 +48,7 @@ public sealed interface Change
                 SetBadRecords,
                 SetMovePolicy,
                 SetUpsert,
+                SetLayout,
                 SetProgress {
     TableName table();
 

@@ -12,17 +12,28 @@ import org.jspecify.annotations.Nullable;
  * Creates a table. Its columns get the ids 1, 2, 3 and so on.
  *
  * @param upsert absent unless it is to be keyed
+ * @param partitionBy and {@code sortBy} are those of a {@link LayoutSpec}
  */
 public record CreateTable(
         TableName table,
         List<ColumnSpec> columns,
         @Omittable List<SourceSpec> sources,
-        @Omittable @Nullable UpsertSpec upsert)
+        @Omittable @Nullable UpsertSpec upsert,
+        @Omittable List<String> partitionBy,
+        @Omittable List<String> sortBy)
         implements Change {
     public CreateTable {
         columns = Limits.some("columns", columns, Limits.COLUMNS_PER_TABLE);
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
         sources = List.copyOf(sources);
+        LayoutSpec checked = new LayoutSpec(partitionBy, sortBy);
+        partitionBy = checked.partitionBy();
+        sortBy = checked.sortBy();
+    }
+
+    public CreateTable(
+            TableName table, List<ColumnSpec> columns, List<SourceSpec> sources, @Nullable UpsertSpec upsert) {
+        this(table, columns, sources, upsert, List.of(), List.of());
     }
 
     public CreateTable(TableName table, List<ColumnSpec> columns, List<SourceSpec> sources) {
@@ -31,6 +42,9 @@ public record CreateTable(
 
     @Override
     public FormatLevel level() {
+        if (!partitionBy.isEmpty() || !sortBy.isEmpty()) {
+            return FormatLevel.LEVEL_13;
+        }
         return Stream.concat(
                         sources.stream().map(SourceSpec::level),
                         columns.stream().map(column -> column.type().level()))

@@ -5,6 +5,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.ListDelta;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.BadRecords;
@@ -60,6 +61,9 @@ public final class TableDelta {
     /** Added to the count of a keyed table's sources. */
     private static final int KEYED = 64;
 
+    /** Added likewise if a layout follows. */
+    private static final int HAS_LAYOUT = 32;
+
     private TableDelta() {}
 
     /** The base to use when the reader holds nothing. */
@@ -97,9 +101,13 @@ public final class TableDelta {
         out.number(target.schema().id());
         ListDelta.write(out, base.schema().columns(), target.schema().columns(), Column.PACKING);
         Upsert upsert = target.schema().upsert();
-        out.number(target.sources().size() + (upsert == null ? 0 : KEYED));
+        RowLayout layout = target.schema().layout();
+        out.number(target.sources().size() + (upsert == null ? 0 : KEYED) + (layout == null ? 0 : HAS_LAYOUT));
         if (upsert != null) {
             upsert.write(out);
+        }
+        if (layout != null) {
+            layout.write(out);
         }
         for (int i = 0; i < target.sources().size(); i++) {
             Source source = target.sources().get(i);
@@ -137,10 +145,14 @@ public final class TableDelta {
         long changedAt = in.number();
         long schemaId = in.number();
         List<Column> columns = ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Column.PACKING);
-        int form = in.upTo(KEYED + Limits.SOURCES_PER_TABLE);
-        Schema schema = new Schema(schemaId, columns, form < KEYED ? null : Upsert.read(in));
-        Limits.between("the sources of a table", form % KEYED, 0, Limits.SOURCES_PER_TABLE);
-        Source[] sources = new Source[form % KEYED];
+        int form = in.upTo(KEYED + HAS_LAYOUT + Limits.SOURCES_PER_TABLE);
+        Schema schema = new Schema(
+                schemaId,
+                columns,
+                form < KEYED ? null : Upsert.read(in),
+                (form & HAS_LAYOUT) == 0 ? null : RowLayout.read(in));
+        Limits.between("the sources of a table", form % HAS_LAYOUT, 0, Limits.SOURCES_PER_TABLE);
+        Source[] sources = new Source[form % HAS_LAYOUT];
         for (int i = 0; i < sources.length; i++) {
             boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
             Source old = known ? base.sources().get(i) : readStore(in);

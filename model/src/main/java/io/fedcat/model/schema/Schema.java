@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param id the version that last changed the columns, a mapping or the set of sources. So schema ids are ordered, and
  *     a table that is dropped and created again never repeats one.
  * @param upsert absent unless the table is keyed
+ * @param layout absent if rows stay in the order in which they came
  */
 public record Schema(
-        long id, List<Column> columns, @Omittable @Nullable Upsert upsert) {
+        long id,
+        List<Column> columns,
+        @Omittable @Nullable Upsert upsert,
+        @Omittable @Nullable RowLayout layout) {
     public Schema {
         columns = PackedList.of(Column.PACKING, columns);
     }
@@ -24,9 +28,9 @@ public record Schema(
         return PackedList.of(Column.PACKING, columns).hasAny(column -> column.type() instanceof NestedType);
     }
 
-    /** That of a table which is not keyed. */
+    /** That of a table which is not keyed, and has no layout. */
     public Schema(long id, List<Column> columns) {
-        this(id, columns, null);
+        this(id, columns, null, null);
     }
 
     public List<Column> keyColumns() {

@@ -40,6 +40,9 @@ public record Table(
 
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
+        if (schema.layout() != null) {
+            return FormatLevel.LEVEL_13;
+        }
         return edits().any()
                         || keyed()
                         || schema.hasNestedColumns()

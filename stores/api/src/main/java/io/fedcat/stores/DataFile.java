@@ -1,8 +1,12 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.RowLayout;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +69,20 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
 
     public DataFile {
         ranges = Map.copyOf(ranges);
+    }
+
+    /** Whether its rows were arranged so when it was written. */
+    public boolean isArranged(RowLayout layout) {
+        return path.indexOf(labelOf(layout), path.lastIndexOf('/')) >= 0;
+    }
+
+    /** The part of a file's name that says so. */
+    public static String labelOf(RowLayout layout) {
+        ByteWriter bytes = new ByteWriter();
+        layout.write(bytes);
+        CRC32C sum = new CRC32C();
+        sum.update(bytes.toArray());
+        return ".by-" + HexFormat.of().toHexDigits((int) sum.getValue());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -46,6 +48,13 @@ public interface FileStore extends Store {
      * @throws io.fedcat.stores.cache.DamagedCacheException if one of them is gone or damaged
      */
     Optional<Manifest> writeCached(long token, Projection columns, List<MovingFile> files);
+
+    /**
+     * For a writer that decides by itself which rows share a file.
+     *
+     * @param layout how it arranges them, which their {@linkplain DataFile#isArranged names} then tell
+     */
+    NewFiles newFiles(long token, Projection columns, @Nullable RowLayout layout);
 
     /**
      * Lists the files within the bounds, lazily, and always in the same order. Close the stream.

@@ -1,8 +1,14 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.NestedValues;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.RowSource;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -25,6 +31,27 @@ public interface ParquetFiles {
     /** A time as Spark and Hive write it. Nothing says whether it had a zone. */
     record Int96(LocalDateTime utc) {}
 
+    /**
+     * @param end the byte at which its pages end
+     * @param decodedBytes roughly what its rows take as batches
+     */
+    record Group(long end, long decodedBytes) {}
+
+    /** Any writer's file, whose row groups any threads may read side by side. It keeps nothing open. */
+    interface Groups {
+        /** The names of its columns. */
+        List<String> names();
+
+        List<Group> all();
+
+        /**
+         * @param places for each of the {@link #names}, its place among the types, or -1 to leave it out
+         * @param fitting is given values as {@link ParquetFiles#read} has them, unless they plainly fit
+         */
+        RowSource read(int group, int[] places, List<ColumnType> types, NestedValues.Scalars fitting)
+                throws IOException;
+    }
+
     static ParquetFiles load() {
         return ServiceLoader.load(ParquetFiles.class, ParquetFiles.class.getClassLoader())
                 .findFirst()
@@ -46,4 +73,10 @@ public interface ParquetFiles {
      * @throws StoreException if the file is damaged, or a value has no such class. The stream may throw it too.
      */
     Stream<Map<String, Object>> read(Path file);
+
+    /** @throws StoreException if the file is damaged */
+    Groups open(Path file);
+
+    /** Encodes rows for {@link NewFiles#copyNumbered}, without their origins and not durably, into a new file of a directory. */
+    DataFile stage(Path directory, Projection columns, BatchReader rows);
 }

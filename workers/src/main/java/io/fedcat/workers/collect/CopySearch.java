@@ -15,6 +15,7 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.OriginRun;
+import io.fedcat.stores.row.OriginTally;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.ConfirmedRows;
@@ -129,9 +130,11 @@ final class CopySearch {
     private long read(Table table, File file) {
         Projection none = Projection.of(table, file.source(), List.of());
         try (BatchReader rows = stores.files(table, file.source()).batches(file.data(), none)) {
+            OriginTally origins = new OriginTally(this::found);
             for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-                OriginRun.allIn(batch).forEach(this::found);
+                origins.add(batch);
             }
+            origins.finish();
         }
         filesRead.add(file.data().path());
         return file.data().rows();
@@ -149,12 +152,15 @@ final class CopySearch {
     }
 
     private void found(OriginRun run) {
-        LaneRange entered = run.entered();
+        found(run.first().source(), run.entered());
+    }
+
+    private void found(String source, LaneRange entered) {
         if (formerNames.isEmpty()) {
-            wanted.removeRun(run.first().source(), entered);
+            wanted.removeRun(source, entered);
         } else {
             for (long position = entered.from(); position < entered.to(); position++) {
-                found(new Origin(run.first().source(), entered.lane(), position));
+                found(new Origin(source, entered.lane(), position));
             }
         }
     }

@@ -15,14 +15,12 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Writes the files of an {@link Edit}. Nothing shows them until it has been saved. */
@@ -48,6 +46,32 @@ public final class StagedEdit {
             Optional<BatchReader> added,
             long readAt,
             Graves graves) {
+        return of(
+                stores,
+                table,
+                token,
+                killed,
+                store -> added.flatMap(rows -> store.write(
+                        token,
+                        Projection.all(table, table.editStore().orElseThrow()),
+                        numbered(rows, table.edits().written()))),
+                readAt,
+                graves);
+    }
+
+    /** @param writing gives its rows the origins from {@link Edits#written} on */
+    public static Edit adding(Stores stores, Table table, long token, Function<FileStore, Optional<Manifest>> writing) {
+        return of(stores, table, token, DeadSet.NONE, writing, 0, new Graves(0));
+    }
+
+    private static Edit of(
+            Stores stores,
+            Table table,
+            long token,
+            DeadSet killed,
+            Function<FileStore, Optional<Manifest>> writing,
+            long readAt,
+            Graves graves) {
         Source home = table.editStore().orElseThrow();
         FileStore store = stores.files(table, home);
         // An empty mount point would take the files, and every query would then fail.
@@ -58,8 +82,7 @@ public final class StagedEdit {
         DeadFile dead = killed.isEmpty()
                 ? null
                 : store.deadFiles().write(token, killed.plus(stores.deadRows().of(table, absorbed)));
-        Optional<Manifest> manifest =
-                added.flatMap(rows -> store.write(token, Projection.all(table, home), numbered(rows, edits.written())));
+        Optional<Manifest> manifest = writing.apply(store);
         Edit edit = new Edit(
                 table.name(),
                 home.name(),
@@ -108,19 +131,8 @@ public final class StagedEdit {
         return listed.subList(kept, listed.size());
     }
 
-    private static RowReader numbered(BatchReader all, long first) {
-        RowReader rows = all.rows();
+    private static BatchReader numbered(BatchReader rows, long first) {
         AtomicLong next = new AtomicLong(first);
-        return () -> {
-            Row row = rows.next();
-            if (row == null) {
-                return null;
-            }
-            long position = next.getAndIncrement();
-            return Row.of(
-                    new Origin(Edits.SOURCE, 0, position),
-                    position,
-                    row.values().toArray());
-        };
+        return rows.map(batch -> batch.numbered(Edits.SOURCE, next.getAndAdd(batch.size())));
     }
 }

@@ -3,6 +3,7 @@ package io.fedcat.workers.fold;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
@@ -14,6 +15,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.layout.Arranger;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
@@ -120,9 +122,15 @@ public final class Folder extends Worker {
                     withDead,
                     context.stores().deadRows().of(table)));
         }
-        Optional<Snapshot> compacted =
-                targetBytes > 0 ? store.compact(turn.token(), columns(table), base, targetBytes) : Optional.empty();
+        Optional<Snapshot> compacted = targetBytes > 0 ? compacted(turn.token(), table, base) : Optional.empty();
         return compacted.isEmpty() && rewrites ? store.rewriteMisread(turn.token(), columns(table), base) : compacted;
+    }
+
+    private Optional<Snapshot> compacted(long token, Table table, Snapshot base) {
+        RowLayout layout = table.schema().layout();
+        return layout == null
+                ? store(table).compact(token, columns(table), base, targetBytes)
+                : new Arranger(store(table), table, table.source(source), layout).compact(token, base, targetBytes);
     }
 
     private Optional<Snapshot> toCompact(Table table) {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.input;
 
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
@@ -60,7 +61,7 @@ public final class ColumnValues {
         for (int place = 0; place < row.length; place++) {
             Column column = columns.get(place);
             if (column.key() && row[place] == null) {
-                throw ErrorCode.MALFORMED.exception("expected a value for the key '%s'; found none", column.name());
+                throw lacking(column);
             }
         }
         List<@Nullable Object> values = Arrays.asList(row);
@@ -68,20 +69,35 @@ public final class ColumnValues {
         return values;
     }
 
+    /** The places in the schema of the columns with these names. */
+    public int[] placesOf(List<String> names) {
+        BitSet named = new BitSet();
+        return names.stream().mapToInt(name -> placeOf(name, named)).toArray();
+    }
+
     private void forEach(Map<String, ?> byName, BiConsumer<Integer, @Nullable Object> action) {
         BitSet named = new BitSet();
         byName.forEach((name, value) -> {
-            int place = places.computeIfAbsent(name, unseen -> columns.indexOf(schema.column(name)));
-            Column column = columns.get(place);
-            if (named.get(place)) {
-                throw ErrorCode.MALFORMED.exception("expected one value for '%s'; found two", column.name());
-            }
-            named.set(place);
-            action.accept(place, value == null ? null : fit(value, column));
+            int place = placeOf(name, named);
+            action.accept(place, value == null ? null : fit(value, columns.get(place)));
         });
     }
 
-    private static Object fit(Object value, Column column) {
+    private int placeOf(String name, BitSet named) {
+        int place = places.computeIfAbsent(name, unseen -> columns.indexOf(schema.column(name)));
+        if (named.get(place)) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected one value for '%s'; found two", columns.get(place).name());
+        }
+        named.set(place);
+        return place;
+    }
+
+    public static CatalogException lacking(Column key) {
+        return ErrorCode.MALFORMED.exception("expected a value for the key '%s'; found none", key.name());
+    }
+
+    public static Object fit(Object value, Column column) {
         try {
             return value instanceof TypedValue typed
                     ? typed.fit(column.type())

@@ -14,8 +14,6 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
@@ -26,13 +24,8 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +37,6 @@ public enum InputFormat {
     CSV;
 
     private static final int BYTE_ORDER_MARK = 0xFEFF;
-    private static final Pattern OTHER_SEPARATOR = Pattern.compile("[;\\t|]");
 
     /** Not the model's rules, which allow no null among a map's values. */
     private static final JsonMapper JSON = JsonMapper.builder()
@@ -52,8 +44,6 @@ public enum InputFormat {
             .addModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()))
             .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
             .build();
-
-    private record Line<T>(int number, T value) {}
 
     /** Each row's values by column name. The stream throws {@link CatalogException}, naming the line, on bad syntax. */
     @SuppressWarnings("unchecked") // JSON names its values with strings.
@@ -67,7 +57,7 @@ public enum InputFormat {
     /** As {@link #rows}, into records. */
     public static <T> Stream<T> jsonLines(InputStream input, Class<T> type) {
         MappingIterator<T> values = open(JSON.readerFor(type), input);
-        return lines(values).map(Line::value);
+        return Stream.generate(() -> next(values)).takeWhile(Objects::nonNull);
     }
 
     /** One of {@link #JSON_LINES}. */
@@ -75,49 +65,13 @@ public enum InputFormat {
         try {
             return JSON.readerFor(Map.class).readValue(line);
         } catch (IOException e) {
-            throw explain(e);
+            throw explain(e, 0);
         }
     }
 
-    /** Blank lines are skipped here: Jackson's own way also strips the spaces that a row begins with. */
     private static Stream<Map<String, ?>> csv(InputStream input) {
-        ObjectReader csv =
-                new CsvMapper().readerFor(String[].class).with(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL);
-        MappingIterator<String[]> values = open(csv, input);
-        Line<String[]> header =
-                lines(values).filter(line -> !isBlank(line)).findFirst().orElse(null);
-        if (header == null) {
-            return Stream.empty();
-        }
-        List<String> names = Arrays.stream(header.value())
-                .map(name -> name == null ? null : name.strip())
-                .toList();
-        if (names.size() == 1 && OTHER_SEPARATOR.matcher(names.get(0)).find()) {
-            throw malformed(
-                    header.number(),
-                    "expected commas between the fields; found semicolons, tabs or bars. Export the file with commas");
-        }
-        if (names.contains(null) || new HashSet<>(names).size() < names.size()) {
-            throw malformed(header.number(), "expected a name of its own for each column; found " + names);
-        }
-        // With one column, a blank line is a null.
-        return lines(values).filter(line -> names.size() == 1 || !isBlank(line)).map(line -> byName(names, line));
-    }
-
-    private static boolean isBlank(Line<String[]> line) {
-        return line.value().length == 1 && (line.value()[0] == null || line.value()[0].isBlank());
-    }
-
-    private static Map<String, ?> byName(List<String> names, Line<String[]> line) {
-        String[] fields = line.value();
-        if (fields.length != names.size()) {
-            throw malformed(line.number(), "expected %d fields; found %d".formatted(names.size(), fields.length));
-        }
-        Map<String, String> row = new HashMap<>();
-        for (int i = 0; i < fields.length; i++) {
-            row.put(names.get(i), fields[i]);
-        }
-        return row;
+        CsvRecords records = CsvRecords.fromStart(input);
+        return Stream.generate(records::advance).takeWhile(found -> found).map(found -> records.byName());
     }
 
     private static <T> MappingIterator<T> open(ObjectReader reader, InputStream input) {
@@ -125,12 +79,12 @@ public enum InputFormat {
             // Given the input itself, Jackson would take a first line that is an array for all there is.
             return reader.readValues(reader.createParser(strictUtf8(input)));
         } catch (IOException e) {
-            throw explain(e);
+            throw explain(e, 0);
         }
     }
 
     /** Given bytes, Jackson would guess their encoding, and turn some invalid sequences into characters. */
-    private static Reader strictUtf8(InputStream input) throws IOException {
+    static Reader strictUtf8(InputStream input) throws IOException {
         PushbackReader text = new PushbackReader(new InputStreamReader(input, UTF_8.newDecoder()));
         int first = text.read();
         if (first >= 0 && first != BYTE_ORDER_MARK) {
@@ -139,11 +93,7 @@ public enum InputFormat {
         return text;
     }
 
-    private static <T> Stream<Line<T>> lines(MappingIterator<T> values) {
-        return Stream.generate(() -> next(values)).takeWhile(Objects::nonNull);
-    }
-
-    private static <T> @Nullable Line<T> next(MappingIterator<T> values) {
+    private static <T> @Nullable T next(MappingIterator<T> values) {
         try {
             if (!values.hasNextValue()) {
                 return null;
@@ -153,17 +103,17 @@ public enum InputFormat {
             if (value == null) {
                 throw malformed(number, "expected an object; found null");
             }
-            return new Line<>(number, value);
+            return value;
         } catch (IOException e) {
-            throw explain(e);
+            throw explain(e, 0);
         }
     }
 
-    private static CatalogException malformed(int line, String why) {
+    static CatalogException malformed(long line, String why) {
         return ErrorCode.MALFORMED.exception("in line %d: %.400s", line, why);
     }
 
-    private static RuntimeException explain(IOException e) {
+    static RuntimeException explain(IOException e, long linesBefore) {
         if (e instanceof CharacterCodingException || e.getCause() instanceof CharacterCodingException) {
             return ErrorCode.MALFORMED.exception(
                     "expected the input in UTF-8; found other bytes. Convert it with iconv");
@@ -176,7 +126,7 @@ public enum InputFormat {
                 : syntax.getOriginalMessage();
         return syntax.getLocation() == null
                 ? ErrorCode.MALFORMED.exception("%.400s", why)
-                : malformed(syntax.getLocation().getLineNr(), why);
+                : malformed(linesBefore + syntax.getLocation().getLineNr(), why);
     }
 
     /** Keeps all of a number's digits until its column is known. Only a double can keep the sign of a zero. */

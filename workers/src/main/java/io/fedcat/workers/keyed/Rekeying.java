@@ -74,7 +74,9 @@ public final class Rekeying {
     private static Table keyed(Table table, UpsertSpec upsert) {
         Schema schema = table.schema();
         Table keyed = table.with(
-                table.changedAt(), new Schema(schema.id(), schema.columns(), upsert.in(schema)), table.sources());
+                table.changedAt(),
+                new Schema(schema.id(), schema.columns(), upsert.in(schema), schema.layout()),
+                table.sources());
         KeyedDefinition.require(keyed);
         return keyed;
     }

@@ -17,6 +17,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.OriginTally;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -200,7 +201,8 @@ public final class Verifier {
 
     /** Tells the census of whole runs rather than of rows, so that threads seldom meet there. */
     private long count(BatchReader rows, Split split) {
-        Map<Lane, Run> growing = new HashMap<>();
+        OriginTally origins = new OriginTally(
+                (name, run) -> census.saw(new Lane(name, run.lane()), new Run(run.from(), run.to()), split));
         long count = 0;
         int source = scan.table().sources().stream().map(Source::name).toList().indexOf(split.source());
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -208,26 +210,9 @@ public final class Verifier {
             Batch live = dead.dropFrom(batch);
             census.counted(split, live.size());
             overlaps.saw(source, live);
-            for (int row = 0; row < batch.size(); row++) {
-                grow(growing, batch.origin(row), split);
-            }
+            origins.add(batch);
         }
-        growing.forEach((lane, run) -> census.saw(lane, run, split));
+        origins.finish();
         return count;
-    }
-
-    private void grow(Map<Lane, Run> growing, Origin origin, Split split) {
-        if (origin.equals(Origin.UNKNOWN)) {
-            return;
-        }
-        Lane lane = new Lane(origin.source(), origin.lane());
-        Run run = growing.get(lane);
-        long from = origin.position();
-        if (run != null && run.to() == from) {
-            from = run.from();
-        } else if (run != null) {
-            census.saw(lane, run, split);
-        }
-        growing.put(lane, new Run(from, origin.position() + 1));
     }
 }

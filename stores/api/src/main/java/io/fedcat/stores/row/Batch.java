@@ -3,11 +3,14 @@ package io.fedcat.stores.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +118,20 @@ public final class Batch {
         return withColumns(all);
     }
 
+    /** The same rows, with consecutive origins in lane 0 of a source. */
+    public Batch numbered(String source, long first) {
+        return ofOrigins(source, first, size).withColumns(columns);
+    }
+
+    /** Rows without columns, with consecutive origins in lane 0 of a source. */
+    public static Batch ofOrigins(String source, long first, int rows) {
+        String[] sources = new String[rows];
+        Arrays.fill(sources, source);
+        long[] positions = new long[rows];
+        Arrays.setAll(positions, row -> first + row);
+        return new Batch(rows, List.of(), sources, new int[rows], positions, positions);
+    }
+
     public Batch withPositions(IntToLongFunction ofRow) {
         long[] others = new long[size];
         Arrays.setAll(others, ofRow);
@@ -136,6 +153,61 @@ public final class Batch {
             some.endRow(originSources[row], originLanes[row], originPositions[row], positions[row]);
         }
         return some.build();
+    }
+
+    /** Names a row of one of several batches, for {@link #gathered}. */
+    public static int reference(int batch, int row) {
+        return batch * MAX_ROWS + row;
+    }
+
+    /** The rows that {@code references[from]} and those after it, before {@code to}, name. They must fit one batch. */
+    public static Batch gathered(Batch[] batches, int[] references, int from, int to) {
+        int rows = to - from;
+        Batch[] theirs = new Batch[rows];
+        Arrays.setAll(theirs, row -> batches[references[from + row] / MAX_ROWS]);
+        Builder into = new Builder(
+                rows, batches[0].columns.stream().map(BatchColumn::type).toList(), Long.MAX_VALUE);
+        for (int i = 0; i < into.columns.length; i++) {
+            BatchColumn column = into.columns[i];
+            for (int row = 0; row < rows; row++) {
+                column.copy(row, theirs[row].columns.get(i), references[from + row] % MAX_ROWS);
+            }
+        }
+        for (int row = 0; row < rows; row++) {
+            int own = references[from + row] % MAX_ROWS;
+            into.originSources[row] = theirs[row].originSources[own];
+            into.originLanes[row] = theirs[row].originLanes[own];
+            into.originPositions[row] = theirs[row].originPositions[own];
+        }
+        into.size = rows;
+        return into.build();
+    }
+
+    /** Writes the rows and their origins, for {@link #read} in this process. They take no more than {@link #heapBytes}. */
+    public void write(ByteBuffer out, ToIntFunction<String> codeOfSource) {
+        out.putInt(size);
+        columns.forEach(column -> column.write(out, size));
+        int code = 0;
+        for (int row = 0; row < size; row++) {
+            code = row > 0 && originSources[row].equals(originSources[row - 1])
+                    ? code
+                    : codeOfSource.applyAsInt(originSources[row]);
+            out.putInt(code).putInt(originLanes[row]).putLong(originPositions[row]);
+        }
+    }
+
+    public static Batch read(ByteBuffer in, List<ColumnType> types, IntFunction<String> sourceOfCode) {
+        Builder into = new Builder(in.getInt(), types, Long.MAX_VALUE);
+        into.size = into.positions.length;
+        for (BatchColumn column : into.columns) {
+            column.read(in, into.size);
+        }
+        for (int row = 0; row < into.size; row++) {
+            into.originSources[row] = sourceOfCode.apply(in.getInt());
+            into.originLanes[row] = in.getInt();
+            into.originPositions[row] = in.getLong();
+        }
+        return into.build();
     }
 
     /** A number for each row, as a column of ints or longs. */
@@ -173,6 +245,11 @@ public final class Batch {
         public static Builder of(List<ColumnType> types, long mostRows, long mostBytes) {
             long fitting = mostBytes / (BYTES_PER_ROW + (long) BYTES_PER_VALUE * types.size());
             return new Builder((int) Math.max(1, Math.min(MAX_ROWS, Math.min(mostRows, fitting))), types, mostBytes);
+        }
+
+        /** What the rows that have been ended take. */
+        public long bytes() {
+            return bytes;
         }
 
         /** The number of the row that is being set. */

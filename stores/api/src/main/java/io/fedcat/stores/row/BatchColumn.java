@@ -2,6 +2,9 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, NestedColumn {
     /** A decimal of up to this many digits fits a long. */
     public static final int MAX_SHORT_DECIMAL = 18;
+
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
+            .limit(MAX_SHORT_DECIMAL + 1)
+            .toArray();
 
     final ColumnType type;
     final boolean[] nulls;
@@ -66,6 +73,26 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, Nest
         }
     }
 
+    /** Sets a decimal to {@code digits}, with so many of them after the point, if it surely fits. Otherwise the row is still to be set. */
+    public final boolean trySetDecimal(int row, long digits, int scale) {
+        int zeros = type.scale() - scale;
+        int mostDigits = type.precision() - zeros;
+        if (scale < 0
+                || zeros < 0
+                || zeros > MAX_SHORT_DECIMAL
+                || (mostDigits <= MAX_SHORT_DECIMAL
+                        && (digits >= POWERS_OF_TEN[mostDigits] || digits <= -POWERS_OF_TEN[mostDigits]))) {
+            return false;
+        }
+        long factor = POWERS_OF_TEN[zeros];
+        if (this instanceof NumberColumn numbers) {
+            numbers.setBits(row, digits * factor);
+        } else {
+            ((BytesColumn) this).setHalves(row, Math.multiplyHigh(digits, factor), digits * factor);
+        }
+        return true;
+    }
+
     public abstract void setNull(int row);
 
     abstract Object valueAt(int row);
@@ -79,6 +106,31 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, Nest
     abstract int lengthAt(int row);
 
     abstract long heapBytes();
+
+    /** Writes the first rows, which take no more than {@link #heapBytes}. */
+    final void write(ByteBuffer out, int rows) {
+        for (int row = 0; row < rows; row++) {
+            out.put((byte) (nulls[row] ? 1 : 0));
+        }
+        writeValues(out, rows);
+    }
+
+    final void read(ByteBuffer in, int rows) {
+        for (int row = 0; row < rows; row++) {
+            nulls[row] = in.get() != 0;
+        }
+        readValues(in, rows);
+    }
+
+    abstract void writeValues(ByteBuffer out, int rows);
+
+    abstract void readValues(ByteBuffer in, int rows);
+
+    /** A view of a buffer's next bytes, which the buffer itself passes. */
+    static ByteBuffer next(ByteBuffer buffer, int bytes) {
+        int start = buffer.position();
+        return buffer.position(start + bytes).slice(start, bytes).order(buffer.order());
+    }
 
     /** The first rows in a column with more room. This one must not be used again. */
     BatchColumn grown(int rows, int capacity) {

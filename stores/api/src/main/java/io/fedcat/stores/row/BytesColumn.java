@@ -64,6 +64,13 @@ public final class BytesColumn extends BatchColumn {
         System.arraycopy(bytes, offset, data, start, length);
     }
 
+    /** Sets a UUID or a long decimal. */
+    public void setHalves(int row, long high, long low) {
+        int start = reserve(row, FIXED_LENGTH);
+        LONGS.set(data, start, Long.reverseBytes(high));
+        LONGS.set(data, start + Long.BYTES, Long.reverseBytes(low));
+    }
+
     /** Sets a string without making one, if it is short and all ASCII. Otherwise the row is still to be set. */
     public boolean trySetAscii(int row, byte[] text, int offset, int length) {
         boolean fits = length <= MAX_SHORTCUT && isAscii(text, offset, length);
@@ -92,6 +99,18 @@ public final class BytesColumn extends BatchColumn {
         for (int i = 0; i < length; i++) {
             all |= text[offset + i];
             data[start + i] = (byte) text[offset + i];
+        }
+        return all < 0x80;
+    }
+
+    /** Sets a string if it is all ASCII. Otherwise the row is still to be set. */
+    boolean trySetAscii(int row, String text) {
+        int start = reserve(row, text.length());
+        int all = 0;
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            all |= c;
+            data[start + i] = (byte) c;
         }
         return all < 0x80;
     }
@@ -148,6 +167,19 @@ public final class BytesColumn extends BatchColumn {
     @Override
     long heapBytes() {
         return (Integer.BYTES + 1L) * offsets.length + data.length;
+    }
+
+    @Override
+    void writeValues(ByteBuffer out, int rows) {
+        next(out, Integer.BYTES * rows).asIntBuffer().put(offsets, 1, rows);
+        out.put(data, 0, offsets[rows]);
+    }
+
+    @Override
+    void readValues(ByteBuffer in, int rows) {
+        next(in, Integer.BYTES * rows).asIntBuffer().get(offsets, 1, rows);
+        data = new byte[offsets[rows]];
+        in.get(data);
     }
 
     /** Gives a row its length, and returns where it begins. It may replace {@link #data}. */

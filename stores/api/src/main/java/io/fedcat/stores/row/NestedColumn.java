@@ -2,11 +2,14 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NestedColumn extends BatchColumn {
     private static final int FIRST_ENTRIES = 16;
+    private static final int COMPARED_KEYS = 16;
     private static final int BYTES_PER_ENTRY = Long.BYTES + 1;
 
     /** Each row's first entry, and then the one after the last row's. */
@@ -66,6 +70,45 @@ public final class NestedColumn extends BatchColumn {
             }
         }
         return offsets[row + 1]++;
+    }
+
+    /** Whether a map in this row, at any depth, has a key twice or a null for one. */
+    public boolean hasBadKey(int row) {
+        boolean isMap = type instanceof NestedType.MapOf;
+        Set<Object> seen = isMap && entries(row) > COMPARED_KEYS ? new HashSet<>() : null;
+        for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
+            if (isMap
+                    && (children[0].isNull(entry)
+                            || (seen == null
+                                    ? isAmong(children[0], entry, offsets[row])
+                                    : !seen.add(children[0].valueAt(entry))))) {
+                return true;
+            }
+            for (BatchColumn child : children) {
+                if (child instanceof NestedColumn nested && nested.hasBadKey(entry)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isAmong(BatchColumn keys, int entry, int first) {
+        for (int other = first; other < entry; other++) {
+            boolean isSame = keys instanceof BytesColumn bytes
+                    ? Arrays.equals(
+                            bytes.data(),
+                            bytes.offset(entry),
+                            bytes.offset(entry + 1),
+                            bytes.data(),
+                            bytes.offset(other),
+                            bytes.offset(other + 1))
+                    : keys.valueAt(entry).equals(keys.valueAt(other));
+            if (isSame) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -152,5 +195,22 @@ public final class NestedColumn extends BatchColumn {
         NestedColumn larger = new NestedColumn(type, Arrays.copyOf(offsets, capacity + 1), children);
         System.arraycopy(nulls, 0, larger.nulls, 0, rows);
         return larger;
+    }
+
+    @Override
+    void writeValues(ByteBuffer out, int rows) {
+        next(out, Integer.BYTES * rows).asIntBuffer().put(offsets, 1, rows);
+        for (BatchColumn child : children) {
+            child.write(out, offsets[rows]);
+        }
+    }
+
+    @Override
+    void readValues(ByteBuffer in, int rows) {
+        next(in, Integer.BYTES * rows).asIntBuffer().get(offsets, 1, rows);
+        for (int i = 0; i < children.length; i++) {
+            children[i] = of(children[i].type, offsets[rows]);
+            children[i].read(in, offsets[rows]);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -23,6 +24,8 @@ import java.util.UUID;
  * </pre>
  */
 public final class NumberColumn extends BatchColumn {
+    public static final long MICROS_PER_DAY = 86_400_000_000L;
+
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final int NANOS_PER_MICRO = 1000;
     private static final long FIRST_MICROS = microsOf(Values.FIRST_INSTANT);
@@ -70,10 +73,18 @@ public final class NumberColumn extends BatchColumn {
         nulls[row] = false;
     }
 
-    /** Sets a timestamp, if it lies in the years that a column can have. */
+    /** Sets a timestamp, if it lies in the years that a column can have, or a time, if it lies in a day. */
     public boolean trySetMicros(int row, long micros) {
         setBits(row, micros);
-        return micros >= FIRST_MICROS && micros <= LAST_MICROS;
+        return type.kind() == ColumnType.Kind.TIME
+                ? micros >= 0 && micros < MICROS_PER_DAY
+                : micros >= FIRST_MICROS && micros <= LAST_MICROS;
+    }
+
+    /** Sets a date, if it lies in the years that a column can have. */
+    public boolean trySetDays(int row, long days) {
+        setBits(row, days);
+        return days >= FIRST_MICROS / MICROS_PER_DAY && days <= LAST_MICROS / MICROS_PER_DAY;
     }
 
     @Override
@@ -119,6 +130,16 @@ public final class NumberColumn extends BatchColumn {
     @Override
     long heapBytes() {
         return (Long.BYTES + 1L) * bits.length;
+    }
+
+    @Override
+    void writeValues(ByteBuffer out, int rows) {
+        next(out, Long.BYTES * rows).asLongBuffer().put(bits, 0, rows);
+    }
+
+    @Override
+    void readValues(ByteBuffer in, int rows) {
+        next(in, Long.BYTES * rows).asLongBuffer().get(bits, 0, rows);
     }
 
     private long bitsOf(Object value) {

@@ -17,6 +17,9 @@ public final class RowLength {
     /** Every reader takes a row of this length, so no longer one is written. */
     private static final int MAX_WRITTEN = 20_000_000;
 
+    /** A row that takes no more of a batch than this need not be measured. */
+    public static final int SURELY_WRITABLE_BYTES = MAX_WRITTEN / 32;
+
     /** In a log, times and UUIDs are strings too. None has more characters than this. */
     private static final int MAX_OTHER_TEXT = 48;
 

@@ -164,13 +164,17 @@ public final class Values {
     }
 
     private static String numeral(String text) {
+        return require(text, isNumeral(text) || NOT_FINITE.contains(text));
+    }
+
+    static boolean isNumeral(String text) {
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
             if ((c < '0' || c > '9') && "+-.eE".indexOf(c) < 0) {
-                return require(text, NOT_FINITE.contains(text));
+                return false;
             }
         }
-        return text;
+        return true;
     }
 
     /** The JDK's decoder ignores the spare bits of the last character, so it would read two texts as one value. */

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -11,7 +12,9 @@ import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.Seal;
+import io.fedcat.stores.SmallFiles;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
@@ -107,11 +110,44 @@ final class IcebergStore implements FileStore {
         return stage(token, columns, () -> cache.moving(columns).write(cached, () -> layout.newDataFile(token)));
     }
 
-    private Optional<Manifest> stage(long token, Projection columns, Supplier<List<DataFile>> writing) {
+    @Override
+    public NewFiles newFiles(long token, Projection columns, @Nullable RowLayout arranged) {
+        prepareToWrite(token);
+        return new IcebergNewFiles(this, token, columns, arranged);
+    }
+
+    Snapshot replace(
+            long token,
+            Projection columns,
+            Snapshot base,
+            List<io.fedcat.stores.DataFile> files,
+            List<DataFile> written) {
+        StoredSnapshot stored = load(base);
+        return attempt(
+                "compact",
+                () -> readBack.snapshot(
+                        next(token, columns, stored).replacing(entriesOf(files, stored), written),
+                        stored.listings(),
+                        0));
+    }
+
+    private List<DataFile> entriesOf(List<io.fedcat.stores.DataFile> files, StoredSnapshot stored) {
+        Set<String> paths = files.stream().map(file -> file.path()).collect(Collectors.toSet());
+        return stored.listings().stream()
+                .flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream())
+                .filter(file -> paths.contains(layout.resolve(file.location())))
+                .toList();
+    }
+
+    private void prepareToWrite(long token) {
         admit(token);
         if (tenancy.location().isLocal()) {
             new Reserve(tenancy.location().path()).setAside();
         }
+    }
+
+    private Optional<Manifest> stage(long token, Projection columns, Supplier<List<DataFile>> writing) {
+        prepareToWrite(token);
         List<DataFile> files = writing.get();
         if (files.isEmpty()) {
             return Optional.empty();
@@ -296,7 +332,7 @@ final class IcebergStore implements FileStore {
         List<Listing> before = stored.listings();
         Stream<DataFile> own =
                 before.stream().flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream());
-        List<DataFile> small = SmallFiles.choose(own, targetBytes);
+        List<DataFile> small = SmallFiles.choose(own, DataFile::fileSizeInBytes, targetBytes);
         return small.isEmpty() ? Optional.empty() : Optional.of(merge(token, columns, stored, small));
     }
 
@@ -322,11 +358,7 @@ final class IcebergStore implements FileStore {
             long token, Projection columns, Snapshot base, List<io.fedcat.stores.DataFile> files, DeadSet dead) {
         admit(token);
         StoredSnapshot stored = load(base);
-        Set<String> paths = files.stream().map(file -> file.path()).collect(Collectors.toSet());
-        List<DataFile> replaced = stored.listings().stream()
-                .flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream())
-                .filter(file -> paths.contains(layout.resolve(file.location())))
-                .toList();
+        List<DataFile> replaced = entriesOf(files, stored);
         LongAdder dropped = new LongAdder();
         List<DataFile> written;
         try (BatchReader all = BatchReader.concat(files, file -> batches(file, columns))) {

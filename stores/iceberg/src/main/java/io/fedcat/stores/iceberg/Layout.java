@@ -75,7 +75,11 @@ final class Layout {
     }
 
     String newDataFile(long token) {
-        return newFile("data", token, ".parquet");
+        return newDataFile(token, "");
+    }
+
+    String newDataFile(long token, String label) {
+        return newFile("data", token, label + ".parquet");
     }
 
     String newMetadataFile(long token, String suffix) {

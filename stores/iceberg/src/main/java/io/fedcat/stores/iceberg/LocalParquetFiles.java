@@ -1,16 +1,21 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.iceberg.parquet.AnyParquetFile;
+import io.fedcat.stores.iceberg.parquet.AnyRowGroups;
+import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,5 +41,23 @@ public final class LocalParquetFiles implements ParquetFiles {
     @Override
     public Stream<Map<String, Object>> read(Path file) {
         return AnyParquetFile.read(org.apache.iceberg.Files.localInput(file.toFile()));
+    }
+
+    @Override
+    public Groups open(Path file) {
+        return new AnyRowGroups(file);
+    }
+
+    @Override
+    public DataFile stage(Path directory, Projection columns, BatchReader rows) {
+        String location = directory
+                .toAbsolutePath()
+                .resolve(UUID.randomUUID() + ".parquet")
+                .toString();
+        try (Draft draft = new Draft(io, FileField.of(columns).subList(0, columns.size()), location)) {
+            draft.addAll(rows);
+            org.apache.iceberg.DataFile file = draft.saveUnsynced();
+            return new DataFile(file.location(), file.recordCount(), file.fileSizeInBytes(), Map.of());
+        }
     }
 }

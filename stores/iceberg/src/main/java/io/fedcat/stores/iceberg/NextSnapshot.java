@@ -110,7 +110,7 @@ final class NextSnapshot implements TableOperations {
         return replacing(files, List.of(replacement));
     }
 
-    private Snapshot replacing(List<DataFile> files, List<DataFile> replacements) {
+    Snapshot replacing(List<DataFile> files, List<DataFile> replacements) {
         RewriteFiles rewrite = table().newRewrite()
                 .validateFromSnapshot(current.currentSnapshot().snapshotId());
         replacements.forEach(file -> rewrite.addFile(inThisTable(file)));

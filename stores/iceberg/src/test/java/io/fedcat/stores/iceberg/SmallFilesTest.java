@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.stores.SmallFiles;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
@@ -23,7 +24,8 @@ class SmallFilesTest {
     }
 
     private static List<Long> choose(long target, long... newestFirst) {
-        List<DataFile> chosen = SmallFiles.choose(LongStream.of(newestFirst).mapToObj(SmallFilesTest::file), target);
+        List<DataFile> chosen = SmallFiles.choose(
+                LongStream.of(newestFirst).mapToObj(SmallFilesTest::file), DataFile::fileSizeInBytes, target);
         return chosen.stream().map(DataFile::fileSizeInBytes).toList();
     }
 

@@ -97,7 +97,8 @@ final class Scenario implements AutoCloseable {
         TableModel pinnedModel = table.model();
         long pinned = table.pin();
         step("widening and renaming", this::widenAndSwapNames);
-        step("writing and correcting", () -> {
+        step("writing, loading and correcting", () -> {
+            table.load();
             table.writeToLog();
             table.ingest(ROWS);
             table.correct();

@@ -1,6 +1,8 @@
 package io.fedcat.harness.engines.differential;
 
 import io.fedcat.harness.engines.HostSettings;
+import io.fedcat.model.change.LayoutSpec;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -38,6 +40,15 @@ enum Setup {
 
     Map<String, String> topicConfig() {
         return topicConfig;
+    }
+
+    /** Some of its columns are later renamed, widened and dropped. */
+    LayoutSpec layout() {
+        return switch (this) {
+            case LOCAL -> new LayoutSpec(List.of("TITLE", "month(due)"), List.of("price", "small"));
+            case CACHED_ON_S3 -> new LayoutSpec(List.of("day(Instant)"), List.of("TITLE", "d38"));
+            case JSON_ON_S3, AVRO_ON_DISK, BEHIND_THE_FRONT -> new LayoutSpec(List.of(), List.of());
+        };
     }
 
     boolean usesServers() {

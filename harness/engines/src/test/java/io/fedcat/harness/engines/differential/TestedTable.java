@@ -6,9 +6,11 @@ import static io.fedcat.model.table.SourceKind.FILES;
 import static io.fedcat.model.table.SourceKind.LOG;
 import static io.fedcat.model.table.SourceKind.ROWS;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.harness.engines.differential.TableModel.Row;
@@ -128,6 +130,25 @@ final class TestedTable implements AutoCloseable {
                 .map(row -> RecordFormat.json(row.values()).toString())
                 .toList();
         fedcat.runWithInput(lines, "ingest", name, "--source=" + store);
+    }
+
+    /** Loads rows from CSV straight into the files. */
+    void load() {
+        List<String> names = List.copyOf(model.columns().keySet());
+        List<String> lines = new ArrayList<>(List.of(String.join(",", names)));
+        for (Row row : newRows(FILES)) {
+            ObjectNode values = RecordFormat.json(row.values());
+            lines.add(
+                    names.stream().map(column -> csvField(values.path(column))).collect(joining(",")));
+        }
+        assertThat(fedcat.runWithInput(lines, "load", name, "-", "--format=csv"))
+                .startsWith("Loaded %s rows".formatted(lines.size() - 1));
+    }
+
+    private static String csvField(JsonNode value) {
+        return value.isMissingNode() || value.isNull()
+                ? ""
+                : '"' + (value.isTextual() ? value.textValue() : value.toString()).replace("\"", "\"\"") + '"';
     }
 
     void handOff(SourceKind from, SourceKind to) {
@@ -278,7 +299,13 @@ final class TestedTable implements AutoCloseable {
         if (setup == Setup.AVRO_ON_DISK || setup == Setup.BEHIND_THE_FRONT) {
             sources.replaceAll(source -> source.kind() == LOG ? source.with(BadRecords.SET_ASIDE) : source);
         }
-        commit(new CreateTable(TableName.parse(name), columns, sources));
+        commit(new CreateTable(
+                TableName.parse(name),
+                columns,
+                sources,
+                null,
+                setup.layout().partitionBy(),
+                setup.layout().sortBy()));
         if (setup.usesServers()) {
             fedcat.run("table", "trim", name, "--yes");
         }

@@ -24,13 +24,21 @@ public interface Step {
     }
 
     static List<Step> sometimesIfKeyed() {
-        return List.of(new EditRows(), new Fold(), new Render(), new ChangeSchema(), new BackUpAndRestore());
+        return List.of(
+                new EditRows(),
+                new Fold(),
+                new Render(),
+                new ChangeSchema(),
+                new ChangeLayout(),
+                new BackUpAndRestore());
     }
 
     /** Each history leaves some of these out, so that the others meet more often. */
     static List<Step> sometimes() {
         return List.of(
                 new IngestFile(),
+                new LoadFile(),
+                new ChangeLayout(),
                 new Produce(),
                 new BusyLog(),
                 new ProduceBadRecords(),

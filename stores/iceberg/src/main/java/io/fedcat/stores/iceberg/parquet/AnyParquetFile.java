@@ -4,19 +4,20 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnChunk;
@@ -51,10 +52,14 @@ public final class AnyParquetFile implements AutoCloseable {
 
     /** See {@link ParquetFiles#read}. */
     public static Stream<Map<String, Object>> read(InputFile input) {
+        return read(input, group -> true);
+    }
+
+    static Stream<Map<String, Object>> read(InputFile input, IntPredicate groups) {
         try {
             AnyParquetFile file = new AnyParquetFile(input.location());
             try {
-                file.open(input);
+                file.open(input, groups);
             } catch (IOException | SQLException | RuntimeException e) {
                 file.close();
                 throw e;
@@ -65,19 +70,36 @@ public final class AnyParquetFile implements AutoCloseable {
         }
     }
 
-    private void open(InputFile input) throws IOException, SQLException {
+    private void open(InputFile input, IntPredicate groups) throws IOException, SQLException {
         Path copy = directory.resolve("bare.parquet");
         try (CheckedFile file = CheckedFile.open(input);
-                OutputStream out = Files.newOutputStream(copy)) {
+                RandomAccessFile out = new RandomAccessFile(copy.toFile(), "rw")) {
             ParquetFooter footer = file.footer();
-            learnColumns(footer.metadata());
+            List<RowGroup> all = footer.metadata().getRow_groups();
+            List<RowGroup> wanted = IntStream.range(0, all.size())
+                    .filter(groups)
+                    .mapToObj(all::get)
+                    .toList();
+            rows = wanted.stream().mapToLong(RowGroup::getNum_rows).sum();
+            fields.addAll(StoredField.of(footer.metadata()));
+            names.addAll(namesOf(fields, path));
+            boolean isWhole = wanted.size() == all.size();
+            long start = isWhole
+                    ? 0
+                    : wanted.stream().mapToLong(ParquetFooter::startOf).min().orElse(0);
+            long end = isWhole
+                    ? footer.start()
+                    : wanted.stream().mapToLong(ParquetFooter::endOf).max().orElse(0);
+            out.write(ParquetFooter.magic());
+            out.seek(start);
             byte[] buffer = new byte[COPY_BYTES];
-            for (long at = 0; at < footer.start(); at += buffer.length) {
-                int count = (int) Math.min(buffer.length, footer.start() - at);
+            for (long at = start; at < end; at += buffer.length) {
+                int count = (int) Math.min(buffer.length, end - at);
                 file.read(at, buffer, 0, count);
                 out.write(buffer, 0, count);
             }
-            out.write(ParquetFooter.encode(bare(footer.metadata())));
+            out.write(ParquetFooter.encode(
+                    bare(footer.metadata().deepCopy().setRow_groups(wanted).setNum_rows(rows))));
         }
         if (rows > 0) {
             database = Sql.connectStreaming();
@@ -87,17 +109,16 @@ public final class AnyParquetFile implements AutoCloseable {
         }
     }
 
-    private void learnColumns(FileMetaData footer) {
-        rows = footer.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
-        Set<String> seen = new HashSet<>();
-        for (StoredField field : StoredField.of(footer)) {
+    /** Those of the columns that the fields hold. */
+    static List<String> namesOf(List<StoredField> fields, String path) {
+        Set<String> names = new LinkedHashSet<>();
+        for (StoredField field : fields) {
             String name = FileField.columnNamed(field.element().getName());
-            if (!seen.add(name)) {
+            if (!names.add(name)) {
                 throw new StoreException("expected one column '%s' in %s; found two".formatted(name, path));
             }
-            names.add(name);
-            fields.add(field);
         }
+        return List.copyOf(names);
     }
 
     /** An INT96 is encoded as twelve bytes are. */

@@ -2,33 +2,33 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.Zstd;
-import io.fedcat.stores.iceberg.bounded.BoundedThrift;
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.stores.row.NumberColumn;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.parquet.format.ColumnMetaData;
+import java.util.Objects;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
-/** Goes through the rows of a column chunk that a {@link ChunkEncoder} wrote. It holds the chunk, and one page decoded. */
+/** Goes through the values of any writer's column chunk. It holds one page decoded. */
 final class ChunkDecoder {
     private static final int DECIMAL_BYTES = 16;
+    private static final int INT96_BYTES = 12;
 
-    private final ColumnMetaData description;
-    private final SchemaElement element;
+    private final Type type;
+    /** Of a plain value, or 0 if each has its own length. */
+    private final int bytesEach;
+
     private final boolean holdsNumbers;
     private final int maxDefinition;
     private final int maxRepetition;
-    private final byte[] chunk;
-    private final ByteArrayInputStream in;
-    private final HeapBudget budget;
+    private final PageReader pages;
     private final byte[] widened = new byte[DECIMAL_BYTES];
 
     private long[] dictionary = {};
@@ -44,16 +44,33 @@ final class ChunkDecoder {
     private int next;
     private long value;
 
-    ChunkDecoder(Leaf leaf, EncodedChunk encoded, HeapBudget budget) {
-        FileField field = leaf.field();
-        this.maxDefinition = leaf.maxDefinition();
-        this.maxRepetition = leaf.maxRepetition();
-        this.description = encoded.description();
-        this.element = ParquetTypes.elementOf(field);
-        this.holdsNumbers = BatchColumn.holdsNumbers(field.type());
-        this.chunk = encoded.bytes();
-        this.in = new ByteArrayInputStream(chunk);
-        this.budget = budget;
+    private byte[] dictionaryData = {};
+    /** In the pages after this one. */
+    private long valuesLeft;
+
+    ChunkDecoder(SchemaElement element, int maxDefinition, int maxRepetition, PageReader pages) {
+        this.type = element.getType();
+        this.bytesEach = switch (type) {
+            case BOOLEAN, BYTE_ARRAY -> 0;
+            case INT32, FLOAT -> Integer.BYTES;
+            case INT64, DOUBLE -> Long.BYTES;
+            case INT96 -> INT96_BYTES;
+            case FIXED_LEN_BYTE_ARRAY -> element.getType_length();
+        };
+        this.holdsNumbers = type != Type.BYTE_ARRAY && type != Type.FIXED_LEN_BYTE_ARRAY && type != Type.INT96;
+        this.maxDefinition = maxDefinition;
+        this.maxRepetition = maxRepetition;
+        this.pages = pages;
+        this.valuesLeft = pages.values();
+    }
+
+    /** For one that a {@link ChunkEncoder} wrote. */
+    static ChunkDecoder ofOwn(Leaf leaf, EncodedChunk encoded, String path) {
+        return new ChunkDecoder(
+                ParquetTypes.elementOf(leaf.field()),
+                leaf.maxDefinition(),
+                leaf.maxRepetition(),
+                new PageReader(encoded.description(), new ByteArrayInputStream(encoded.bytes()), path));
     }
 
     /** Goes to the next row, and returns whether it has a value. */
@@ -75,9 +92,41 @@ final class ChunkDecoder {
         return (int) levels[row];
     }
 
-    /** A page ends with a row of the table, so 0 follows it. */
-    int nextRepetition() {
+    /** It is 0 at the chunk's end. */
+    int nextRepetition() throws IOException {
+        while (row == rows && valuesLeft > 0) {
+            readPage();
+        }
         return row == rows ? 0 : (int) repetitions[row];
+    }
+
+    boolean isAtEnd() {
+        return row == rows && valuesLeft == 0;
+    }
+
+    /** What holds the value, if that is a byte array. */
+    byte[] array() {
+        return data;
+    }
+
+    int start() {
+        return (int) (value >>> Integer.SIZE);
+    }
+
+    int length() {
+        return (int) value;
+    }
+
+    /** The value as {@link PhysicalValues} takes it. */
+    Object stored() {
+        return switch (type) {
+            case BOOLEAN -> Boolean.valueOf(value != 0);
+            case INT32 -> Integer.valueOf((int) value);
+            case INT64 -> Long.valueOf(value);
+            case FLOAT -> Float.valueOf(Float.intBitsToFloat((int) value));
+            case DOUBLE -> Double.valueOf(Double.longBitsToDouble(value));
+            case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Arrays.copyOfRange(data, start(), start() + length());
+        };
     }
 
     long number() {
@@ -94,6 +143,7 @@ final class ChunkDecoder {
         return same ? last : new String(data, start, (int) value, UTF_8);
     }
 
+    /** For one of fedcat's own chunks, of the column's type. */
     void copyTo(BatchColumn column, int into) {
         if (holdsNumbers) {
             ((NumberColumn) column).setBits(into, value);
@@ -101,7 +151,7 @@ final class ChunkDecoder {
         }
         int start = (int) (value >>> Integer.SIZE);
         int length = (int) value;
-        if (element.getType_length() == 0) {
+        if (bytesEach == 0) {
             ((BytesColumn) column).setBytes(into, data, start, length);
             return;
         }
@@ -111,77 +161,136 @@ final class ChunkDecoder {
     }
 
     private void readPage() throws IOException {
-        PageHeader header = BoundedThrift.readPageHeader(in, in.available(), budget);
-        PageInput page = decompress(header);
+        PageReader.Page read = pages.next();
+        PageHeader header = read.header();
+        PageInput page = read.content();
         if (header.isSetDictionary_page_header()) {
-            dictionary = new long[countOf(header.getDictionary_page_header().getNum_values())];
-            readPlain(page, dictionary, dictionary.length);
-            return;
+            int entries = header.getDictionary_page_header().getNum_values();
+            pages.newBudget().take((long) Long.BYTES * entries);
+            dictionary = new long[entries];
+            readPlain(page, dictionary, entries);
+            dictionaryData = page.array();
+        } else if (header.isSetData_page_header()) {
+            DataPageHeader first = header.getData_page_header();
+            begin(first.getNum_values());
+            readLevels(
+                    page,
+                    repetitions,
+                    maxRepetition,
+                    lengthOfLevels(page, maxRepetition, first.getRepetition_level_encoding()));
+            readLevels(
+                    page,
+                    levels,
+                    maxDefinition,
+                    lengthOfLevels(page, maxDefinition, first.getDefinition_level_encoding()));
+            readValues(page, first.getEncoding());
+        } else if (header.isSetData_page_header_v2()) {
+            DataPageHeaderV2 second = header.getData_page_header_v2();
+            begin(second.getNum_values());
+            readLevels(page, repetitions, maxRepetition, second.getRepetition_levels_byte_length());
+            readLevels(page, levels, maxDefinition, second.getDefinition_levels_byte_length());
+            readValues(page, second.getEncoding());
         }
-        rows = countOf(header.getData_page_header().getNum_values());
+    }
+
+    private void begin(int count) throws IOException {
+        if (count < 0 || count > valuesLeft) {
+            throw new IOException("a page has more values than its chunk");
+        }
+        if (levels.length < count) {
+            pages.newBudget().take(3L * Long.BYTES * count);
+            levels = new long[count];
+            values = new long[count];
+            repetitions = new long[maxRepetition > 0 ? count : 0];
+        }
+        valuesLeft -= count;
+        rows = count;
         row = 0;
         next = 0;
-        if (levels.length < rows) {
-            levels = new long[rows];
-            values = new long[rows];
+    }
+
+    private static int lengthOfLevels(PageInput page, int most, Encoding encoding) throws IOException {
+        if (most > 0 && encoding != Encoding.RLE) {
+            throw new IOException("expected levels in the encoding RLE; found " + encoding);
         }
-        if (maxRepetition > 0) {
-            repetitions = repetitions.length < rows ? new long[rows] : repetitions;
-            page.getInt();
-            page.getHybrid(repetitions, rows, PageBuffer.widthOf(maxRepetition));
+        return most > 0 ? page.getInt() : 0;
+    }
+
+    private void readLevels(PageInput page, long[] into, int most, int length) {
+        PageInput part = page.part(length);
+        if (most > 0) {
+            part.getHybrid(into, rows, PageBuffer.widthOf(most));
         }
-        page.getInt();
-        page.getHybrid(levels, rows, PageBuffer.widthOf(maxDefinition));
+    }
+
+    private void readValues(PageInput page, Encoding encoding) throws IOException {
         int count = 0;
         for (int i = 0; i < rows; i++) {
             count += levels[i] == maxDefinition ? 1 : 0;
         }
-        Encoding encoding = header.getData_page_header().getEncoding();
-        if (encoding == Encoding.RLE_DICTIONARY) {
-            page.getHybrid(values, count, page.getByte());
-            for (int i = 0; i < count; i++) {
-                values[i] = dictionary[(int) values[i]];
+        if (count == 0) {
+            return;
+        }
+        switch (encoding) {
+            case PLAIN -> readPlain(page, values, count);
+            case RLE_DICTIONARY, PLAIN_DICTIONARY -> {
+                page.getHybrid(values, count, page.getByte());
+                for (int i = 0; i < count; i++) {
+                    values[i] = dictionary[(int) values[i]];
+                }
+                data = dictionaryData;
             }
-        } else if (encoding == Encoding.DELTA_BINARY_PACKED) {
-            page.getDeltas(values, count);
-        } else {
-            readPlain(page, values, count);
+            case RLE -> page.part(page.getInt()).getHybrid(values, count, 1);
+            case DELTA_BINARY_PACKED -> page.getDeltas(values, count, bytesEach);
+            case BYTE_STREAM_SPLIT -> readPlain(page.interleaved(count, bytesEach), values, count);
+            case DELTA_LENGTH_BYTE_ARRAY -> readLengthsAndBytes(page, count);
+            case DELTA_BYTE_ARRAY -> readPrefixed(page, count);
+            default -> throw new IOException("expected an encoding of values; found " + encoding);
         }
     }
 
     private void readPlain(PageInput page, long[] into, int count) {
-        if (element.getType() == Type.BOOLEAN) {
+        if (type == Type.BOOLEAN) {
             page.getBits(into, count);
         } else if (holdsNumbers) {
-            page.getPlain(into, count, ParquetTypes.bytesEach(element));
+            page.getPlain(into, count, bytesEach);
         } else {
             data = page.array();
             for (int i = 0; i < count; i++) {
-                int length = element.getType_length() == 0 ? page.getInt() : element.getType_length();
+                int length = bytesEach == 0 ? page.getInt() : bytesEach;
                 into[i] = (long) page.skip(length) << Integer.SIZE | length;
             }
         }
     }
 
-    /** The footer's sizes have been found to fit the heap, and a page's must lie within them. */
-    private PageInput decompress(PageHeader header) throws IOException {
-        int length = header.getUncompressed_page_size();
-        int start = chunk.length - in.available();
-        if (length < 0 || length > description.getTotal_uncompressed_size()) {
-            throw new IOException("a page is longer than its chunk");
+    private void readLengthsAndBytes(PageInput page, int count) {
+        page.getDeltas(values, count, Integer.BYTES);
+        data = page.array();
+        for (int i = 0; i < count; i++) {
+            values[i] |= (long) page.skip((int) values[i]) << Integer.SIZE;
         }
-        in.skipNBytes(header.getCompressed_page_size());
-        byte[] content = new byte[length + Long.BYTES];
-        if (Zstd.decompressByteArray(content, 0, length, chunk, start, header.getCompressed_page_size()) != length) {
-            throw new IOException("a page has another length than its header says");
-        }
-        return new PageInput(content);
     }
 
-    private int countOf(int claimed) throws IOException {
-        if (claimed < 0 || claimed > description.getNum_values()) {
-            throw new IOException("a page has more values than its chunk");
+    /** Each value begins with some bytes of the one before it. */
+    private void readPrefixed(PageInput page, int count) {
+        long[] shared = new long[count];
+        page.getDeltas(shared, count, Integer.BYTES);
+        readLengthsAndBytes(page, count);
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            total += shared[i] + (int) values[i];
         }
-        return claimed;
+        pages.newBudget().take(total);
+        byte[] whole = new byte[(int) total];
+        for (int i = 0, previous = 0, at = 0; i < count; i++) {
+            int prefix = Objects.checkIndex((int) shared[i], at - previous + 1);
+            int length = prefix + (int) values[i];
+            System.arraycopy(whole, previous, whole, at, prefix);
+            System.arraycopy(data, (int) (values[i] >>> Integer.SIZE), whole, at + prefix, length - prefix);
+            values[i] = (long) at << Integer.SIZE | length;
+            previous = at;
+            at += length;
+        }
+        data = whole;
     }
 }

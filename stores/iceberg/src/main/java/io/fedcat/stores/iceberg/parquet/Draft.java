@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.Sha256;
+import io.fedcat.model.table.Edits;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -49,6 +52,8 @@ public final class Draft implements AutoCloseable {
     /** What the objects of a batch's column take, however few rows it has. */
     private static final int HEAP_PER_COLUMN = 100;
 
+    private static final List<Leaf> ORIGIN_LEAVES = Leaf.of(FileField.withOrigin(List.of()));
+
     private final List<FileField> fields;
     private final List<Leaf> leaves;
     private final Set<Integer> unreadable;
@@ -59,6 +64,7 @@ public final class Draft implements AutoCloseable {
     private final List<RowGroup> groups = new ArrayList<>();
     private final Set<FileField> withMisreadValues = new LinkedHashSet<>();
     private final List<Batch> waiting = new ArrayList<>();
+    private Set<Integer> arranging = Set.of();
     private int waitingRows;
     private long waitingBytes;
     private @Nullable DataFile finished;
@@ -83,6 +89,11 @@ public final class Draft implements AutoCloseable {
         append(Checksums.EVERY_FIELD, ParquetFooter.magic());
     }
 
+    /** Has the bounds of these fields listed in full, however many fields there are. */
+    public void noteArrangedBy(Set<Integer> fieldIds) {
+        arranging = fieldIds;
+    }
+
     public void add(Batch batch) {
         if (batch.size() == 0) {
             return;
@@ -90,7 +101,7 @@ public final class Draft implements AutoCloseable {
         if (waitingRows + batch.size() > GROUP_ROWS || waitingBytes >= GROUP_HEAP_BYTES) {
             endGroup();
         }
-        Batch whole = batch.withOriginColumns();
+        Batch whole = batch.columns().size() < fields.size() ? batch.withOriginColumns() : batch;
         waiting.add(whole);
         waitingRows += whole.size();
         waitingBytes += whole.heapBytes() + (long) HEAP_PER_COLUMN * leaves.size();
@@ -105,27 +116,51 @@ public final class Draft implements AutoCloseable {
 
     /** Adds all the rows of a stored file, without its other fields. Its large row groups are checked, but not decoded. */
     public void addFile(FileIO io, io.fedcat.stores.DataFile file) {
+        addFile(io, file, null);
+    }
+
+    /** As {@link #addFile}, but the rows get the origins of an edit's, from a position on. */
+    public void addNumbered(FileIO io, io.fedcat.stores.DataFile file, long firstPosition) {
+        addFile(io, file, new AtomicLong(firstPosition));
+    }
+
+    private void addFile(FileIO io, io.fedcat.stores.DataFile file, @Nullable AtomicLong nextPosition) {
+        
         Optional<OwnFile> opened = OwnFile.open(io, file, fields);
         if (opened.isEmpty()) {
             try (BatchReader rows = ParquetReader.throughDuckDb(io, file, fields)) {
-                addAll(rows);
+                addAll(rows.map(numbering(nextPosition)));
             }
             return;
         }
+        
         try (OwnFile own = opened.get()) {
-            add(own);
-        }
-    }
+add(own, nextPosition); } }
 
-    void add(OwnFile own) {
-        for (RowGroup group : own.groups()) {
-            if (own.hasAllFields()
-                    && (group.getNum_rows() >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4)) {
-                endGroup();
-                addGroup(group.getNum_rows(), leaf -> own.chunkOf(group, leaf));
-            } else {
-                addAll(own.rowsOf(List.of(group)));
-            }
+void add(OwnFile own) { add(own, null); }
+
+private static UnaryOperator<Batch> numbering(@Nullable AtomicLong nextPosition) { return batch -> nextPosition == null ? batch : batch.numbered(Edits.SOURCE, nextPosition.getAndAdd(batch.size())); }
+
+private void add(OwnFile own, @Nullable AtomicLong nextPosition) {
+int copied = leaves.size() - (nextPosition == null ? 0 : FileField.ORIGIN_FIELDS);
+            for (RowGroup group : own.groups()) {
+                long rows = group.getNum_rows();
+                // A staged file is a whole one, so its small groups have no neighbours.
+                boolean staysWhole = nextPosition != null
+                        || rows >= copiedRows()
+                        || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
+                if (staysWhole && own.hasFirstLeaves(copied)) {
+                    endGroup();
+                    List<Batch> origins =
+                            nextPosition == null ? List.of() : originsFrom(nextPosition.getAndAdd(rows), rows);
+                    addGroup(
+                            rows,
+                            leaf -> leaf < copied
+                                    ? own.chunkOf(group, leaf)
+                                    : encoder.encode(ORIGIN_LEAVES.get(leaf - copied), origins, true));
+                } else {
+                    addAll(own.rowsOf(List.of(group)).map(numbering(nextPosition)));
+                            }
         }
     }
 
@@ -135,6 +170,15 @@ public final class Draft implements AutoCloseable {
                 .get()
                 .map(said -> Signatures.before(footer, said, digests, signer))
                 .orElse(footer);
+}
+
+    private static List<Batch> originsFrom(long first, long rows) {
+        List<Batch> origins = new ArrayList<>();
+        for (long done = 0; done < rows; done += Batch.MAX_ROWS) {
+            origins.add(Batch.ofOrigins(Edits.SOURCE, first + done, (int) Math.min(Batch.MAX_ROWS, rows - done))
+                    .withOriginColumns());
+        }
+        return origins;
     }
 
     /** Says what the file will be once it has been saved. No more rows can be added. */
@@ -151,7 +195,7 @@ public final class Draft implements AutoCloseable {
                             location.substring(0, location.lastIndexOf(".parquet")) + note + Checksums.suffixFor(tail))
                     .withFormat(FileFormat.PARQUET)
                     .withFileSizeInBytes(spool.size())
-                    .withMetrics(FileMetrics.of(footer, leaves))
+                    .withMetrics(FileMetrics.of(footer, leaves, arranging))
                     .build();
         }
         return finished;
@@ -161,6 +205,13 @@ public final class Draft implements AutoCloseable {
     public DataFile save() {
         DataFile file = finish();
         spool.saveAs(file.location());
+        return file;
+    }
+
+    /** Finishes a local file that need not outlast the process. */
+    public DataFile saveUnsynced() {
+        DataFile file = finish();
+        spool.leaveAt(file.location());
         return file;
     }
 

@@ -4,12 +4,20 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.NestedColumn;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 
 /** Puts the values of one field of a row group together from the chunks of its {@link Leaf leaves}. */
 final class FieldDecoder {
+    /** Sets a row to the value at which a chunk stands. */
+    interface Setter {
+        void set(ChunkDecoder chunk, BatchColumn column, int row);
+    }
+
+    private final Setter setter;
     private final boolean repeats;
     private final int definition;
     private final int repetition;
@@ -18,24 +26,63 @@ final class FieldDecoder {
     /** Those below it that the file has. Any of them tells where its nulls are, and where its lists end. */
     private final ChunkDecoder[] chunks;
 
-    /** @param leaves the chunk of each in turn, unless the field was added after the file was written */
-    FieldDecoder(ColumnType type, Iterator<Optional<ChunkDecoder>> leaves) {
-        this(type, leaves, 1, 0);
+    private FieldDecoder(
+            boolean repeats,
+            int definition,
+            int repetition,
+            FieldDecoder[] children,
+            ChunkDecoder[] chunks,
+            Setter setter) {
+        this.repeats = repeats;
+        this.definition = definition;
+        this.repetition = repetition;
+        this.children = children;
+        this.chunks = chunks;
+        this.setter = setter;
     }
 
-    private FieldDecoder(ColumnType type, Iterator<Optional<ChunkDecoder>> leaves, int definition, int listsAbove) {
-        this.repeats = Leaf.repeats(type);
-        this.definition = definition;
-        this.repetition = listsAbove + (repeats ? 1 : 0);
-        this.children = new FieldDecoder[type.children().size()];
-        for (int i = 0; i < children.length; i++) {
-            children[i] = new FieldDecoder(
-                    type.children().get(i).type(), leaves, definition + Leaf.definitionStep(type, i), repetition);
+    /** For a field that the file lacks. */
+    static FieldDecoder ofNulls() {
+        return ofGroup(false, 0, 0, List.of());
+    }
+
+    static FieldDecoder ofLeaf(ChunkDecoder chunk, Setter setter) {
+        return new FieldDecoder(false, 0, 0, new FieldDecoder[0], new ChunkDecoder[] {chunk}, setter);
+    }
+
+    /**
+     * @param definition the level from which it is not null
+     * @param repetition the level of its later entries, if it repeats
+     */
+    static FieldDecoder ofGroup(boolean repeats, int definition, int repetition, List<FieldDecoder> children) {
+        return new FieldDecoder(
+                repeats,
+                definition,
+                repetition,
+                children.toArray(FieldDecoder[]::new),
+                children.stream().flatMap(child -> Arrays.stream(child.chunks)).toArray(ChunkDecoder[]::new),
+                ChunkDecoder::copyTo);
+    }
+
+    /** @param leaves the chunk of each in turn, unless the field was added after the file was written */
+    static FieldDecoder ofOwn(ColumnType type, Iterator<Optional<ChunkDecoder>> leaves) {
+        return ofOwn(type, leaves, 1, 0);
+    }
+
+    private static FieldDecoder ofOwn(
+            ColumnType type, Iterator<Optional<ChunkDecoder>> leaves, int definition, int listsAbove) {
+        if (type.children().isEmpty()) {
+            return leaves.next()
+                    .map(chunk -> ofLeaf(chunk, ChunkDecoder::copyTo))
+                    .orElseGet(FieldDecoder::ofNulls);
         }
-        this.chunks = (children.length == 0
-                        ? leaves.next().stream()
-                        : Arrays.stream(children).flatMap(child -> Arrays.stream(child.chunks)))
-                .toArray(ChunkDecoder[]::new);
+        int repetition = listsAbove + (Leaf.repeats(type) ? 1 : 0);
+        List<FieldDecoder> children = new ArrayList<>();
+        for (int i = 0; i < type.children().size(); i++) {
+            children.add(ofOwn(
+                    type.children().get(i).type(), leaves, definition + Leaf.definitionStep(type, i), repetition));
+        }
+        return ofGroup(Leaf.repeats(type), definition, repetition, children);
     }
 
     /** Sets a row to the next value. */
@@ -43,7 +90,7 @@ final class FieldDecoder {
         if (chunks.length > 0 && children.length > 0) {
             readNested((NestedColumn) column, row);
         } else if (chunks.length > 0 && chunks[0].advance()) {
-            chunks[0].copyTo(column, row);
+            setter.set(chunks[0], column, row);
         } else {
             column.setNull(row);
         }

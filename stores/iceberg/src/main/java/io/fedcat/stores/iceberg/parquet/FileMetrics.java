@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.types.Conversions;
@@ -26,14 +27,25 @@ final class FileMetrics {
     private final Map<Integer, ByteBuffer> lower = new HashMap<>();
     private final Map<Integer, ByteBuffer> upper = new HashMap<>();
 
-    private FileMetrics() {}
+    private final Set<Integer> arranging;
 
-    /** @param leaves all of the footer's, in its order */
-    static Metrics of(FileMetaData footer, List<Leaf> leaves) {
-        FileMetrics metrics = new FileMetrics();
-        IntStream.range(0, leaves.size())
+    private FileMetrics(Set<Integer> arranging) {
+        this.arranging = arranging;
+    }
+
+    /**
+     * @param leaves all of the footer's, in its order
+     * @param arranging the ids of the fields that rows are arranged by, whose bounds are all as exact as the footer's
+     */
+    static Metrics of(FileMetaData footer, List<Leaf> leaves, Set<Integer> arranging) {
+        FileMetrics metrics = new FileMetrics(arranging);
+        int[] ranged = IntStream.range(0, leaves.size())
                 .filter(i -> leaves.get(i).hasRange())
-                .limit(MAX_FIELDS)
+                .toArray();
+        IntStream.range(0, ranged.length)
+                .filter(i -> i < MAX_FIELDS
+                        || arranging.contains(leaves.get(ranged[i]).field().id()))
+                .map(i -> ranged[i])
                 .forEach(i -> metrics.add(
                         leaves.get(i).field(),
                         footer.getRow_groups().stream()
@@ -70,8 +82,9 @@ final class FileMetrics {
     }
 
     private void add(FileField field, Object least, Object most) {
-        put(lower, field, least instanceof String text ? UnicodeUtil.truncateStringMin(text, MAX_CHARACTERS) : least);
-        put(upper, field, most instanceof String text ? UnicodeUtil.truncateStringMax(text, MAX_CHARACTERS) : most);
+        int characters = arranging.contains(field.id()) ? Integer.MAX_VALUE : MAX_CHARACTERS;
+        put(lower, field, least instanceof String text ? UnicodeUtil.truncateStringMin(text, characters) : least);
+        put(upper, field, most instanceof String text ? UnicodeUtil.truncateStringMax(text, characters) : most);
     }
 
     private static void put(Map<Integer, ByteBuffer> bounds, FileField field, @Nullable Object bound) {

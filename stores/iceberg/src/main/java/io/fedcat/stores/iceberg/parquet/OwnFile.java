@@ -3,7 +3,6 @@ package io.fedcat.stores.iceberg.parquet;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
@@ -104,8 +103,8 @@ final class OwnFile implements AutoCloseable {
         return footer.getRow_groups();
     }
 
-    boolean hasAllFields() {
-        return Arrays.stream(places).allMatch(place -> place >= 0);
+    boolean hasFirstLeaves(int count) {
+        return Arrays.stream(places, 0, count).allMatch(place -> place >= 0);
     }
 
     /** @param leaf its index among those that were asked for. The file must have it. */
@@ -238,13 +237,13 @@ final class OwnFile implements AutoCloseable {
         private void begin(RowGroup group) {
             Arrays.fill(decoders, null);
             Arrays.fill(columns, null);
-            HeapBudget budget = new HeapBudget(file.path());
+
             for (int i = 0; i < places.length; i++) {
-                decoders[i] = places[i] < 0 ? null : new ChunkDecoder(leaves.get(i), chunkOf(group, i), budget);
+                decoders[i] = places[i] < 0 ? null : ChunkDecoder.ofOwn(leaves.get(i), chunkOf(group, i), file.path());
             }
             Iterator<Optional<ChunkDecoder>> chunks =
                     Arrays.stream(decoders).map(Optional::ofNullable).iterator();
-            Arrays.setAll(columns, i -> new FieldDecoder(fields.get(i).type(), chunks));
+            Arrays.setAll(columns, i -> FieldDecoder.ofOwn(fields.get(i).type(), chunks));
             groupEnd += group.getNum_rows();
         }
 

@@ -1,14 +1,12 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import static io.fedcat.stores.iceberg.parquet.PageBuffer.DELTA_BLOCK;
-import static io.fedcat.stores.iceberg.parquet.PageBuffer.DELTA_MINIBLOCK;
 import static io.fedcat.stores.iceberg.parquet.PageBuffer.INTS;
 import static io.fedcat.stores.iceberg.parquet.PageBuffer.LONGS;
 
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Reads what a {@link PageBuffer} wrote. Other bytes end in an {@link IndexOutOfBoundsException}, or in wrong values. */
+/** Reads Parquet's encodings. Other bytes end in an {@link IndexOutOfBoundsException}, or in wrong values. */
 final class PageInput {
     private final byte[] bytes;
     private int at;
@@ -35,6 +33,25 @@ final class PageInput {
         int start = Objects.checkFromIndexSize(at, length, bytes.length - Long.BYTES);
         at += length;
         return start;
+    }
+
+    /** Skips some bytes, and returns a reader that begins with them. */
+    PageInput part(int length) {
+        PageInput part = new PageInput(bytes);
+        part.at = skip(length);
+        return part;
+    }
+
+    /** The plain form of values whose first bytes all come first, then their second ones, and so on. */
+    PageInput interleaved(int count, int bytesEach) {
+        int start = skip(Math.multiplyExact(count, bytesEach));
+        byte[] plain = new byte[count * bytesEach + Long.BYTES];
+        for (int stream = 0; stream < bytesEach; stream++) {
+            for (int i = 0; i < count; i++) {
+                plain[i * bytesEach + stream] = bytes[start + stream * count + i];
+            }
+        }
+        return new PageInput(plain);
     }
 
     void getPlain(long[] into, int count, int bytesEach) {
@@ -64,36 +81,45 @@ final class PageInput {
         }
     }
 
-    void getDeltas(long[] into, int count) {
-        // The sizes of a block and of its parts, and the count.
-        getVarint();
-        getVarint();
-        getVarint();
+    /** @param bytesEach of the type, in which sums wrap around */
+    void getDeltas(long[] into, int count, int bytesEach) {
+        int block = Math.toIntExact(getVarint());
+        int parts = Math.toIntExact(getVarint());
+        int partLength = block / parts;
+        if (getVarint() != count || partLength < Byte.SIZE) {
+            throw new IndexOutOfBoundsException("the differences do not fit their page");
+        }
         into[0] = getZigzag();
-        for (int start = 1; start < count; start += DELTA_BLOCK) {
-            int end = Math.min(start + DELTA_BLOCK, count);
+        for (int start = 1; start < count; start += block) {
+            int end = Math.min(start + block, count);
             long least = getZigzag();
-            int widthAt = skip(DELTA_BLOCK / DELTA_MINIBLOCK);
-            for (int from = start; from < end; from += DELTA_MINIBLOCK) {
-                unpack(
-                        into,
-                        from,
-                        Math.min(DELTA_MINIBLOCK, end - from),
-                        DELTA_MINIBLOCK / Byte.SIZE,
-                        bytes[widthAt++]);
+            int widthAt = skip(parts);
+            for (int from = start; from < end; from += partLength) {
+                unpack(into, from, Math.min(partLength, end - from), partLength / Byte.SIZE, bytes[widthAt++]);
             }
             for (int i = start; i < end; i++) {
                 into[i] += into[i - 1] + least;
             }
         }
+        for (int i = 0; bytesEach == Integer.BYTES && i < count; i++) {
+            into[i] = (int) into[i];
+        }
     }
 
-    /** @param groups of eight values, which the packed bits are padded to */
+    /** @param groups of eight values, which the packed bits are padded to. Some writers do not pad a page's last. */
     private void unpack(long[] into, int from, int count, int groups, int width) {
-        int start = skip(groups * Objects.checkIndex(width, PageBuffer.MAX_WIDTH + 1));
-        long mask = (1L << width) - 1;
-        for (int i = 0, bit = 0; i < count; i++, bit += width) {
-            into[from + i] = (long) LONGS.get(bytes, start + (bit >>> 3)) >>> (bit & 7) & mask;
+        int start = skip(Math.toIntExact(((long) count * Objects.checkIndex(width, Long.SIZE + 1) + 7) >>> 3));
+        at = start + groups * width;
+        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+        long bit = 0;
+        for (int i = 0; i < count; i++, bit += width) {
+            int first = start + (int) (bit >>> 3);
+            int shift = (int) bit & 7;
+            long value = (long) LONGS.get(bytes, first) >>> shift;
+            if (width > PageBuffer.MAX_WIDTH && shift + width > Long.SIZE) {
+                value |= (long) bytes[first + Long.BYTES] << (Long.SIZE - shift);
+            }
+            into[from + i] = value & mask;
         }
     }
 

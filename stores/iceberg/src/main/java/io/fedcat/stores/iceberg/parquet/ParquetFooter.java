@@ -12,8 +12,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
@@ -76,6 +79,21 @@ record ParquetFooter(long start, FileMetaData metadata, byte[] tail) {
     static long startOf(ColumnMetaData chunk) {
         long dictionary = chunk.getDictionary_page_offset();
         return dictionary > 0 && dictionary < chunk.getData_page_offset() ? dictionary : chunk.getData_page_offset();
+    }
+
+    static long startOf(RowGroup group) {
+        return chunksWithValues(group).mapToLong(ParquetFooter::startOf).min().orElse(0);
+    }
+
+    static long endOf(RowGroup group) {
+        return chunksWithValues(group)
+                .mapToLong(chunk -> startOf(chunk) + chunk.getTotal_compressed_size())
+                .max()
+                .orElse(0);
+    }
+
+    private static Stream<ColumnMetaData> chunksWithValues(RowGroup group) {
+        return group.getColumns().stream().map(ColumnChunk::getMeta_data).filter(chunk -> chunk.getNum_values() > 0);
     }
 
     /** The fields that hold values, in the order of each row group's chunks. */

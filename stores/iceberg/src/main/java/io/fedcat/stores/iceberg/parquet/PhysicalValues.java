@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the stored numbers and bytes of one Parquet field the meaning that its annotation says, and rounds nothing. */
 final class PhysicalValues {
-    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
     private final SchemaElement leaf;
     private final @Nullable LogicalType logical;
@@ -46,6 +46,12 @@ final class PhysicalValues {
     PhysicalValues(SchemaElement leaf) {
         this.leaf = leaf;
         this.logical = leaf.isSetLogicalType() || !leaf.isSetConverted_type() ? leaf.getLogicalType() : modern(leaf);
+    }
+
+    /** Null if the field has none. */
+    @Nullable
+    LogicalType annotation() {
+        return logical;
     }
 
     /** The type of a field that fedcat wrote. */
@@ -152,7 +158,7 @@ final class PhysicalValues {
         return Instant.EPOCH.plus(whole(stored), unitOf(type.getTIMESTAMP().unit));
     }
 
-    private static ChronoUnit unitOf(TimeUnit unit) {
+    static ChronoUnit unitOf(TimeUnit unit) {
         if (unit.isSetMILLIS()) {
             return ChronoUnit.MILLIS;
         }

@@ -69,6 +69,15 @@ final class Spool implements AutoCloseable {
         }
     }
 
+    /** As {@link #saveAs} on the local disk, but without waiting for it. */
+    void leaveAt(String path) {
+        try {
+            Files.move(spill(), Path.of(path));
+        } catch (IOException e) {
+            throw new StoreException("could not write " + path, e);
+        }
+    }
+
     @Override
     public void close() {
         local.close();

@@ -1,12 +1,12 @@
-package io.fedcat.stores.iceberg;
+package io.fedcat.stores;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 
 /** Chooses the files that a compaction makes into one. */
-final class SmallFiles {
+public final class SmallFiles {
     private static final int MAX_FILES = 1000;
 
     private SmallFiles() {}
@@ -18,23 +18,21 @@ final class SmallFiles {
      * @param files the newest first
      * @return two files or more, the oldest first, so that neighbours in time stay together; or none
      */
-    static List<DataFile> choose(Stream<DataFile> files, long targetBytes) {
-        List<DataFile> small = files.filter(file -> file.fileSizeInBytes() <= targetBytes / 2)
+    public static <T> List<T> choose(Stream<T> files, ToLongFunction<T> bytes, long targetBytes) {
+        List<T> small = files.filter(file -> bytes.applyAsLong(file) <= targetBytes / 2)
                 .limit(MAX_FILES)
                 .toList();
-        List<DataFile> bySize = small.stream()
-                .sorted(Comparator.comparingLong(DataFile::fileSizeInBytes))
-                .toList();
+        List<T> bySize = small.stream().sorted(Comparator.comparingLong(bytes)).toList();
         int chosen = 0;
         long total = 0;
-        for (int i = 0; i < bySize.size() && total + bySize.get(i).fileSizeInBytes() <= targetBytes; i++) {
-            if (bySize.get(i).fileSizeInBytes() <= 2 * total) {
+        for (int i = 0; i < bySize.size() && total + bytes.applyAsLong(bySize.get(i)) <= targetBytes; i++) {
+            if (bytes.applyAsLong(bySize.get(i)) <= 2 * total) {
                 chosen = i + 1;
             }
-            total += bySize.get(i).fileSizeInBytes();
+            total += bytes.applyAsLong(bySize.get(i));
         }
         return bySize.subList(0, chosen).stream()
-                .sorted(Comparator.<DataFile>comparingInt(small::indexOf).reversed())
+                .sorted(Comparator.<T>comparingInt(small::indexOf).reversed())
                 .toList();
     }
 }

@@ -1,0 +1,213 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.disk.FileRange;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.NestedColumn;
+import io.fedcat.stores.row.NestedValues;
+import io.fedcat.stores.row.RowSource;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row groups of any writer's local file into batches. What has a rare codec, or another shape than its column, goes
+ * through {@link AnyParquetFile}, with the same values.
+ */
+public final class AnyRowGroups implements ParquetFiles.Groups {
+    private static final int HEADER_BUFFER_BYTES = 1024;
+    private static final int HEAP_PER_VALUE = 12;
+
+    private final Path path;
+    private final FileMetaData footer;
+    private final List<StoredField> fields;
+    private final List<String> names;
+    private final IdentityHashMap<SchemaElement, Integer> leaves = new IdentityHashMap<>();
+
+    public AnyRowGroups(Path path) {
+        this.path = path;
+        try (CheckedFile file = CheckedFile.open(org.apache.iceberg.Files.localInput(path.toFile()))) {
+            ParquetFooter read = file.footer();
+            this.footer = read.metadata();
+            read.leaves().forEach(leaf -> leaves.put(leaf, leaves.size()));
+        }
+        this.fields = StoredField.of(footer);
+        this.names = AnyParquetFile.namesOf(fields, path.toString());
+        for (RowGroup group : footer.getRow_groups()) {
+            if (group.getNum_rows() < 0
+                    || group.getColumnsSize() != leaves.size()
+                    || !group.getColumns().stream().allMatch(ColumnChunk::isSetMeta_data)) {
+                throw FooterCheck.damaged(path.toString());
+            }
+        }
+    }
+
+    @Override
+    public List<String> names() {
+        return names;
+    }
+
+    @Override
+    public List<ParquetFiles.Group> all() {
+        return footer.getRow_groups().stream()
+                .map(group -> new ParquetFiles.Group(
+                        ParquetFooter.endOf(group),
+                        group.getColumns().stream()
+                                .map(ColumnChunk::getMeta_data)
+                                .mapToLong(chunk -> Math.max(
+                                        HEAP_PER_VALUE * chunk.getNum_values(), chunk.getTotal_uncompressed_size()))
+                                .sum()))
+                .toList();
+    }
+
+    @Override
+    public RowSource read(int group, int[] places, List<ColumnType> types, NestedValues.Scalars fitting)
+            throws IOException {
+        FileChannel file = FileChannel.open(path);
+        try {
+            return new Rows(file, group, places, types, fitting);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    private final class Rows implements RowSource {
+        private final FileChannel file;
+        private final int number;
+        private final RowGroup group;
+        private final int[] places;
+        private final NestedValues.Scalars fitting;
+        private final List<ChunkDecoder> chunks = new ArrayList<>();
+        private final FieldDecoder[] decoders;
+        private final boolean[] hasMaps;
+        private final Stream<Map<String, Object>> objects;
+        /** Null if the decoders do the work. */
+        private final @Nullable Iterator<Map<String, Object>> nextObjects;
+
+        private long row;
+
+        Rows(FileChannel file, int number, int[] places, List<ColumnType> types, NestedValues.Scalars fitting) {
+            this.file = file;
+            this.number = number;
+            this.group = footer.getRow_groups().get(number);
+            this.places = places;
+            this.fitting = fitting;
+            this.hasMaps = new boolean[places.length];
+            FieldPlans plans = new FieldPlans(this::chunkOf, fitting);
+            List<Optional<FieldDecoder>> each = new ArrayList<>();
+            for (int i = 0; i < places.length; i++) {
+                each.add(
+                        places[i] < 0
+                                ? Optional.of(FieldDecoder.ofNulls())
+                                : plans.of(fields.get(i), types.get(places[i])));
+                hasMaps[i] = places[i] >= 0 && hasMap(types.get(places[i]));
+            }
+            Optional<List<FieldDecoder>> planned = FieldPlans.all(each)
+                    .filter(all -> group.getColumns().stream()
+                            .allMatch(chunk -> PageReader.CODECS.contains(
+                                    chunk.getMeta_data().getCodec())));
+            this.decoders = planned.orElse(List.of()).toArray(FieldDecoder[]::new);
+            this.objects = planned.isPresent()
+                    ? Stream.empty()
+                    : AnyParquetFile.read(org.apache.iceberg.Files.localInput(path.toFile()), some -> some == number);
+            this.nextObjects = planned.isPresent() ? null : objects.iterator();
+        }
+
+        @Override
+        public boolean setNext(Batch.Builder batch) throws IOException {
+            if (row == group.getNum_rows()) {
+                if (nextObjects == null && !chunks.stream().allMatch(ChunkDecoder::isAtEnd)) {
+                    throw new IOException("a column has more values than its row group");
+                }
+                return false;
+            }
+            row++;
+            Map<String, Object> values = nextObjects == null ? null : nextObjects.next();
+            int i = 0;
+            try {
+                for (; i < places.length; i++) {
+                    if (places[i] < 0) {
+                        continue;
+                    }
+                    BatchColumn column = batch.column(places[i]);
+                    if (values != null) {
+                        fit(values.get(names.get(i)), column, batch.row());
+                        continue;
+                    }
+                    decoders[i].read(column, batch.row());
+                    if (hasMaps[i] && ((NestedColumn) column).hasBadKey(batch.row())) {
+                        throw new IllegalArgumentException(
+                                "expected a key of its own for each entry of a map; found one twice, or none");
+                    }
+                }
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("in column '%s', %s".formatted(names.get(i), e.getMessage()), e);
+            } catch (StoreException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                // Each codec has exceptions of its own.
+                throw new IOException("the column '%s' is damaged".formatted(names.get(i)), e);
+            }
+            return true;
+        }
+
+        @Override
+        public String place() {
+            return "row "
+                    + (row
+                            + footer.getRow_groups().stream()
+                                    .limit(number)
+                                    .mapToLong(RowGroup::getNum_rows)
+                                    .sum());
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (file) {
+                objects.close();
+            }
+        }
+
+        private void fit(@Nullable Object value, BatchColumn column, int into) {
+            column.set(into, value == null ? null : fitting.fit(value, column.type()));
+        }
+
+        private ChunkDecoder chunkOf(SchemaElement leaf, int maxDefinition, int maxRepetition) {
+            ColumnMetaData chunk =
+                    group.getColumns().get(requireNonNull(leaves.get(leaf))).getMeta_data();
+            long start = ParquetFooter.startOf(chunk);
+            InputStream bytes = new BufferedInputStream(
+                    new FileRange(file, start, start + chunk.getTotal_compressed_size()), HEADER_BUFFER_BYTES);
+            ChunkDecoder decoder =
+                    new ChunkDecoder(leaf, maxDefinition, maxRepetition, new PageReader(chunk, bytes, path.toString()));
+            chunks.add(decoder);
+            return decoder;
+        }
+    }
+
+    private static boolean hasMap(ColumnType type) {
+        return type instanceof NestedType.MapOf || type.children().stream().anyMatch(child -> hasMap(child.type()));
+    }
+}

@@ -1,0 +1,124 @@
+package io.fedcat.workers.load;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.disk.FileRange;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.RowSource;
+import io.fedcat.stores.row.TextShortcut;
+import io.fedcat.workers.input.ColumnValues;
+import io.fedcat.workers.input.CsvRecords;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+
+/** A CSV file, in pieces of whole records. One that is compressed is a single piece. */
+final class CsvPieces implements Pieces {
+    private static final int USUAL_COMPRESSION = 5;
+    private static final int GZIP_BUFFER_BYTES = 64 << 10;
+
+    private final Path path;
+    private final boolean isCompressed;
+    private final List<String> names;
+    private final List<Extent> extents = new ArrayList<>();
+
+    CsvPieces(Path path, boolean isCompressed) throws IOException {
+        this.path = path;
+        this.isCompressed = isCompressed;
+        try (FileChannel file = FileChannel.open(path)) {
+            for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends()) {
+                extents.add(new Extent(end, (end - startOf(extents.size())) * (isCompressed ? USUAL_COMPRESSION : 1)));
+            }
+            try (InputStream first = bytesOf(file, 0)) {
+                this.names = CsvRecords.fromStart(first).names();
+            }
+        }
+        if (names.isEmpty() && extents.size() > 1) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the names of the columns in the first line; found only blank lines");
+        }
+    }
+
+    @Override
+    public List<String> names() {
+        return names;
+    }
+
+    @Override
+    public List<Extent> extents() {
+        return extents;
+    }
+
+    @Override
+    public RowSource read(int piece, int[] places, List<Column> columns) throws IOException {
+        FileChannel file = FileChannel.open(path);
+        try {
+            InputStream bytes = bytesOf(file, piece);
+            CsvRecords records = piece == 0
+                    ? CsvRecords.fromStart(bytes)
+                    : CsvRecords.afterHeader(bytes, names, () -> new CsvCuts(file).linesBefore(startOf(piece)));
+            ColumnType.Kind[] kinds = Arrays.stream(places)
+                    .mapToObj(place -> columns.get(place).type().kind())
+                    .toArray(ColumnType.Kind[]::new);
+            return new RowSource() {
+                @Override
+                public boolean setNext(Batch.Builder batch) {
+                    if (!records.advance()) {
+                        return false;
+                    }
+                    for (int i = 0; i < places.length; i++) {
+                        String text = records.field(i);
+                        BatchColumn column = batch.column(places[i]);
+                        if (text == null) {
+                            column.setNull(batch.row());
+                        } else if (!TextShortcut.trySet(text, kinds[i], column, batch.row())) {
+                            column.set(batch.row(), fit(text, columns.get(places[i])));
+                        }
+                    }
+                    return true;
+                }
+
+                @Override
+                public String place() {
+                    return "line " + records.line();
+                }
+
+                @Override
+                public void close() throws IOException {
+                    try (file) {
+                        bytes.close();
+                    }
+                }
+            };
+        } catch (IOException | RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    private static Object fit(String text, Column column) {
+        try {
+            return ColumnValues.fit(text, column);
+        } catch (CatalogException e) {
+            throw new IllegalArgumentException(e.problem().message(), e);
+        }
+    }
+
+    private long startOf(int piece) {
+        return piece == 0 ? 0 : extents.get(piece - 1).end();
+    }
+
+    private InputStream bytesOf(FileChannel file, int piece) throws IOException {
+        InputStream stored =
+                new FileRange(file, startOf(piece), extents.get(piece).end());
+        return isCompressed ? new GZIPInputStream(stored, GZIP_BUFFER_BYTES) : stored;
+    }
+}

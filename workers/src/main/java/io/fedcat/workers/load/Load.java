@@ -1,0 +1,237 @@
+package io.fedcat.workers.load;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.NewFiles;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.cache.SharedThreads;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.ConfirmedRows;
+import io.fedcat.workers.turn.SideBySide;
+import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the rows of Parquet and CSV files straight to a table's file store. Each commit is an edit that adds whole {@link Section}s, and
+ * lists them in the {@link LoadHistory}. So a load can be killed, repeated or run twice at once, and no row is added twice. See
+ * journal/decisions/backfills.md.
+ */
+public final class Load {
+    private static final long HEAP_PER_THREAD = 384 << 20;
+
+    /** In a small heap, what a thread holds is a share of it. */
+    private static final int THREADS_IN_ANY_HEAP = 4;
+
+    static final int THREAD_COUNT = (int) Math.min(
+            Runtime.getRuntime().availableProcessors(),
+            Math.max(THREADS_IN_ANY_HEAP, Runtime.getRuntime().maxMemory() / HEAP_PER_THREAD));
+    static final Executor THREADS = new SharedThreads("fedcat-load", THREAD_COUNT);
+
+    /** They bound the local disk that a load takes, and how long corrections and statements wait for its edit claim. */
+    private static final int SECTIONS_PER_COMMIT = 8;
+
+    private static final int MOST_TRIES = 5;
+    private static final Set<ErrorCode> OVERTAKEN =
+            EnumSet.of(ErrorCode.CLAIM_ENDED, ErrorCode.SCHEMA_CHANGED, ErrorCode.PROGRESS_CHANGED);
+
+    public enum Format {
+        CSV,
+        PARQUET
+    }
+
+    /**
+     * @param format null to go by each file's name
+     * @param again a name under which files count as new
+     * @param sectionWeight decides the digests of larger files, so only a test may choose it
+     */
+    public record Options(@Nullable Format format, @Nullable String again, long sectionWeight) {
+        public Options(@Nullable Format format, @Nullable String again) {
+            this(format, again, Section.WEIGHT);
+        }
+    }
+
+    /**
+     * @param rows that this run has added
+     * @param files that it took them from
+     * @param skippedFiles those that had been loaded before, wholly
+     */
+    public record Result(long rows, long files, long skippedFiles) {}
+
+    private final WorkerContext context;
+    private final TableClient catalog;
+    private final Options options;
+    private final Set<LoadedFile> used = new HashSet<>();
+    private long rows;
+
+    /** An instance is for one run. */
+    public Load(WorkerContext context, Options options) {
+        this.context = context;
+        this.catalog = new TableClient(context);
+        this.options = options;
+    }
+
+    /** @param progress is told, by any thread, what share of the work is done */
+    public Result run(List<Path> paths, DoubleConsumer progress) throws IOException {
+        catalog.level().require(FormatLevel.LEVEL_12, "loading files");
+        List<Section> input =
+                sectionsOf(InputPaths.filesOf(paths), loadable(catalog.table()).schema());
+        Limits.atMost("files, or parts of large ones, in one load", input.size(), LoadHistory.REMEMBERED);
+        double total = Math.max(1, weightOf(input));
+        for (int tries = 1; ; tries++) {
+            LoadHistory history = LoadHistory.read(context);
+            if (options.again() == null) {
+                history.requireSameBeginnings(input);
+            }
+            List<Section> left =
+                    input.stream().filter(section -> !history.has(section)).toList();
+            if (left.isEmpty()) {
+                return new Result(
+                        rows,
+                        used.size(),
+                        input.stream().filter(Section::isLast).count() - used.size());
+            }
+            List<Section> next = firstCommitOf(left);
+            AtomicLong done = new AtomicLong(weightOf(input) - weightOf(left));
+            try (Staging staging = new Staging(loadable(catalog.table()))) {
+                List<DataFile> staged = staging.stage(
+                        next.stream()
+                                .flatMap(section -> section.pieces().stream())
+                                .toList(),
+                        weight -> progress.accept((double) done.addAndGet(weight) / total));
+                next.forEach(section -> section.file().requireUnchanged());
+                Optional<Problem> refusal = commit(staging, staged, next, input);
+                if (refusal.isEmpty()) {
+                    rows += staged.stream().mapToLong(DataFile::rows).sum();
+                    next.forEach(section -> used.add(section.file()));
+                    tries = 0;
+                } else if (tries == MOST_TRIES
+                        || !OVERTAKEN.contains(refusal.get().code())) {
+                    throw new CatalogException(refusal.get());
+                }
+            }
+        }
+    }
+
+    /** How many rows this run is known to have added. It is valid after a failure too. */
+    public long rowsDone() {
+        return rows;
+    }
+
+    private static Table loadable(Table table) {
+        Editor.homeOf(table);
+        if (table.keyed()) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected a table that is not keyed, since a load compares no keys; found %s. Use 'fedcat ingest', or load first and then run 'fedcat table upsert'",
+                    table.name());
+        }
+        return table;
+    }
+
+    private List<Section> sectionsOf(List<Path> files, Schema schema) {
+        ParquetFiles parquet = ParquetFiles.load();
+        List<Section> all = new ArrayList<>();
+        Map<String, Integer> copies = new HashMap<>();
+        SideBySide.map(files.size(), THREADS, number -> {
+                    LoadedFile file = new LoadedFile(files.get(number), options.format(), parquet);
+                    file.requireColumnsOf(schema);
+                    return Section.of(file, options.sectionWeight());
+                })
+                .stream()
+                .flatMap(List::stream)
+                .forEach(section -> {
+                    // Equal files that are named together all count, as they would in any query of them.
+                    int copy = copies.merge(section.digest(), 1, Integer::sum);
+                    all.add(section.salted(copy + (options.again() == null ? "" : "/" + options.again())));
+                });
+        return all;
+    }
+
+    private List<Section> firstCommitOf(List<Section> left) {
+        int count = 0;
+        for (long weight = 0; count < left.size() && weight < SECTIONS_PER_COMMIT * options.sectionWeight(); count++) {
+            weight += left.get(count).weight();
+        }
+        return left.subList(0, count);
+    }
+
+    private static long weightOf(List<Section> sections) {
+        return sections.stream().mapToLong(Section::weight).sum();
+    }
+
+    private Optional<Problem> commit(
+            Staging staging, List<DataFile> staged, List<Section> sections, List<Section> input) {
+        try (Turn turn = Turn.await(context, Editor.homeOf(catalog.table()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
+            Table table = loadable(turn.table());
+            LoadHistory history = LoadHistory.read(context);
+            if (!staging.fits(table)) {
+                return Optional.of(new Problem(
+                        ErrorCode.SCHEMA_CHANGED,
+                        "expected %s to keep its columns; found that they keep changing".formatted(table.name())));
+            }
+            if (sections.stream().anyMatch(history::has)) {
+                return Optional.of(new Problem(
+                        ErrorCode.PROGRESS_CHANGED,
+                        "expected to be the only load of these files; found another, which goes on"));
+            }
+            ConfirmedRows.requireShown(context, table, Editor.homeOf(table), turn.token());
+            Edit edit = StagedEdit.adding(
+                    context.stores(),
+                    table,
+                    turn.token(),
+                    store -> staged.isEmpty()
+                            ? Optional.empty()
+                            : Optional.of(copy(
+                                    staged,
+                                    store.newFiles(
+                                            turn.token(),
+                                            Projection.all(table, Editor.homeOf(table)),
+                                            staging.layout()),
+                                    table.edits().written())));
+            SetProgress note = history.adding(sections, input);
+            String what = "a load of " + edit.rows() + " rows";
+            turn.report(Step.STAGED, edit.rows(), what);
+            return turn.commit(staged.isEmpty() ? List.of(note) : List.of(edit, note), edit.rows(), what);
+        }
+    }
+
+    private static Manifest copy(List<DataFile> staged, NewFiles into, long firstPosition) {
+        long[] positions = new long[staged.size()];
+        Arrays.setAll(
+                positions,
+                file -> file == 0
+                        ? firstPosition
+                        : positions[file - 1] + staged.get(file - 1).rows());
+        return into.manifestOf(
+                SideBySide.map(staged.size(), THREADS, file -> into.copyNumbered(staged.get(file), positions[file])));
+    }
+}

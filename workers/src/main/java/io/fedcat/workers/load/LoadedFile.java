@@ -1,0 +1,214 @@
+package io.fedcat.workers.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.RowLength;
+import io.fedcat.stores.row.RowSource;
+import io.fedcat.workers.input.ColumnValues;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One file of a load. Every failure to read it names it. */
+final class LoadedFile {
+    private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
+
+    interface Reading<T> {
+        T get() throws IOException;
+    }
+
+    record Piece(LoadedFile file, int number) {
+        long weight() {
+            return file.extents().get(number).weight();
+        }
+
+        /** Its rows, with all of the schema's columns. */
+        BatchReader rows(Schema schema) {
+            return BatchReader.of(
+                    schema.columns().stream().map(Column::type).toList(),
+                    Long.MAX_VALUE,
+                    file.naming(() -> file.new Rows(number, schema)));
+        }
+    }
+
+    private final Path path;
+    private final long bytes;
+    private final FileTime changedAt;
+    private final Pieces pieces;
+
+    LoadedFile(Path path, Load.@Nullable Format format, ParquetFiles parquet) {
+        this.path = path;
+        this.bytes = naming(() -> Files.size(path));
+        this.changedAt = naming(() -> Files.getLastModifiedTime(path));
+        String name = name().toLowerCase(Locale.ROOT);
+        this.pieces = naming(() -> {
+            if (format == Load.Format.CSV || (format == null && (name.endsWith(".csv") || name.endsWith(".csv.gz")))) {
+                return new CsvPieces(path, name.endsWith(".gz"));
+            }
+            try (InputStream in = Files.newInputStream(path)) {
+                if (!Arrays.equals(in.readNBytes(PARQUET_MAGIC.length), PARQUET_MAGIC)) {
+                    throw ErrorCode.MALFORMED.exception(
+                            "expected Parquet, or a name that ends in .csv or .csv.gz; found neither. If it is CSV, add --format csv. 'fedcat ingest' reads JSON lines");
+                }
+            }
+            return new ParquetPieces(parquet, path);
+        });
+    }
+
+    Path path() {
+        return path;
+    }
+
+    String name() {
+        return path.getFileName().toString();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    List<Pieces.Extent> extents() {
+        return pieces.extents();
+    }
+
+    void requireColumnsOf(Schema schema) {
+        naming(() -> new ColumnValues(schema).placesOf(pieces.names()));
+    }
+
+    /** It is read twice, and the digests of the first time must describe the rows of the second. */
+    void requireUnchanged() {
+        if (!naming(() ->
+                Files.size(path) == bytes && Files.getLastModifiedTime(path).equals(changedAt))) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected %s to stay as it is while it is loaded; found that it has changed", path);
+        }
+    }
+
+    <T> T naming(Reading<T> reading) {
+        try {
+            return reading.get();
+        } catch (IOException | UncheckedIOException | StoreException | CatalogException | IllegalArgumentException e) {
+            throw failure("", e);
+        }
+    }
+
+    private CatalogException failure(String where, Exception cause) {
+        CatalogException named = cause instanceof CatalogException refusal
+                ? refusal.code()
+                        .exception("%s: %s%s", path, where, refusal.problem().message())
+                : ErrorCode.MALFORMED.exception(
+                        "%s: %s%.1000s",
+                        path,
+                        where,
+                        cause instanceof FileSystemException || cause.getMessage() == null
+                                ? cause
+                                : cause.getMessage());
+        named.addSuppressed(cause);
+        return named;
+    }
+
+    /** Gives the columns that the file lacks the values of its directories, or nulls. */
+    private final class Rows implements BatchReader.Filler {
+        private final List<Column> columns;
+        private final int[] keys;
+        private final int[] absent;
+        private final @Nullable Object[] constants;
+        private final RowSource source;
+
+        Rows(int piece, Schema schema) throws IOException {
+            int[] places = new ColumnValues(schema).placesOf(pieces.names());
+            BitSet named = new BitSet();
+            Arrays.stream(places).forEach(named::set);
+            this.columns = new ArrayList<>(schema.columns());
+            this.keys = IntStream.range(0, columns.size())
+                    .filter(place -> columns.get(place).key())
+                    .toArray();
+            this.absent = IntStream.range(0, columns.size())
+                    .filter(place -> !named.get(place))
+                    .toArray();
+            this.constants = new Object[columns.size()];
+            Map<String, Optional<String>> inPath = InputPaths.valuesIn(path);
+            for (int place : absent) {
+                Column column = columns.get(place);
+                constants[place] = inPath.getOrDefault(column.name().toLowerCase(Locale.ROOT), Optional.empty())
+                        .map(text -> ColumnValues.fit(InputPaths.unescaped(text), column))
+                        .orElse(null);
+            }
+            this.source = pieces.read(piece, places, columns);
+        }
+
+        @Override
+        public boolean addNext(Batch.Builder batch) {
+            try {
+                if (!source.setNext(batch)) {
+                    return false;
+                }
+            } catch (CatalogException ofSyntax) {
+                throw failure("", ofSyntax);
+            } catch (IOException | UncheckedIOException | StoreException | IllegalArgumentException e) {
+                throw here(e);
+            }
+            for (int place : absent) {
+                batch.column(place).set(batch.row(), constants[place]);
+            }
+            for (int place : keys) {
+                if (batch.column(place).isNull(batch.row())) {
+                    throw here(ColumnValues.lacking(columns.get(place)));
+                }
+            }
+            long before = batch.bytes();
+            batch.endRow(Origin.UNKNOWN.source(), Origin.UNKNOWN.lane(), Origin.UNKNOWN.position(), 0);
+            if (batch.bytes() - before > RowLength.SURELY_WRITABLE_BYTES) {
+                requireWritable(batch);
+            }
+            return true;
+        }
+
+        @Override
+        public void close() {
+            try {
+                source.close();
+            } catch (IOException e) {
+                throw failure("", e);
+            }
+        }
+
+        private void requireWritable(Batch.Builder batch) {
+            List<@Nullable Object> values = new ArrayList<>();
+            for (int place = 0; place < columns.size(); place++) {
+                values.add(batch.column(place).get(batch.row() - 1));
+            }
+            try {
+                RowLength.requireWritable(values);
+            } catch (CatalogException e) {
+                throw here(e);
+            }
+        }
+
+        private CatalogException here(Exception cause) {
+            return failure("in " + source.place() + ": ", cause);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.fedcat.workers.load;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.row.RowSource;
+import io.fedcat.workers.input.TypedValue;
+import java.io.IOException;
+import java.lang.ref.SoftReference;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PrimitiveIterator;
+
+/** Each row group is a piece. */
+final class ParquetPieces implements Pieces {
+    private final ParquetFiles parquet;
+    private final Path path;
+    private final List<String> names;
+    private final List<Extent> extents;
+    /** A load may have too many files to keep all their footers. */
+    private SoftReference<ParquetFiles.Groups> opened;
+
+    ParquetPieces(ParquetFiles parquet, Path path) {
+        ParquetFiles.Groups groups = parquet.open(path);
+        this.parquet = parquet;
+        this.path = path;
+        this.names = groups.names().stream()
+                .filter(name -> !ParquetFiles.PROVENANCE.contains(name))
+                .map(String::intern)
+                .toList();
+        this.extents = groups.all().stream()
+                .map(group -> new Extent(group.end(), group.decodedBytes()))
+                .toList();
+        this.opened = new SoftReference<>(groups);
+    }
+
+    @Override
+    public List<String> names() {
+        return names;
+    }
+
+    @Override
+    public List<Extent> extents() {
+        return extents;
+    }
+
+    @Override
+    public RowSource read(int piece, int[] places, List<Column> columns) throws IOException {
+        ParquetFiles.Groups groups = groups();
+        PrimitiveIterator.OfInt next = Arrays.stream(places).iterator();
+        int[] all = groups.names().stream()
+                .mapToInt(name -> ParquetFiles.PROVENANCE.contains(name) ? -1 : next.nextInt())
+                .toArray();
+        return groups.read(
+                piece,
+                all,
+                columns.stream().map(Column::type).toList(),
+                (value, type) -> new TypedValue(value).fit(type));
+    }
+
+    private synchronized ParquetFiles.Groups groups() {
+        ParquetFiles.Groups groups = opened.get();
+        if (groups == null) {
+            groups = parquet.open(path);
+            opened = new SoftReference<>(groups);
+        }
+        return groups;
+    }
+}

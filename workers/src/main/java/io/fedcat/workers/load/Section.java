@@ -1,0 +1,95 @@
+package io.fedcat.workers.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.stores.disk.FileRange;
+import io.fedcat.stores.Sha256;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Consecutive pieces of a file, which are saved together. All but the largest files are one section.
+ *
+ * @param digest of the file's bytes up to the section's end. It is the same in every release.
+ */
+record Section(LoadedFile file, List<LoadedFile.Piece> pieces, String digest, boolean isLast) {
+    static final long WEIGHT = 512 << 20;
+
+    private static final int BLOCK_BYTES = 4 << 20;
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final int DIGEST_BYTES = 12;
+
+    static List<Section> of(LoadedFile file, long mostWeight) {
+        List<Section> sections = new ArrayList<>();
+        List<LoadedFile.Piece> pieces = new ArrayList<>();
+        String digest = InputPaths.valuesIn(file.path()).entrySet().stream()
+                .map(each -> each.getKey() + each.getValue().map("="::concat).orElse(""))
+                .collect(joining("/"));
+        long start = 0;
+        long weight = 0;
+        for (int i = 0; i < file.extents().size(); i++) {
+            pieces.add(new LoadedFile.Piece(file, i));
+            weight += file.extents().get(i).weight();
+            boolean isLast = i == file.extents().size() - 1;
+            if (isLast || weight >= mostWeight) {
+                long end = isLast
+                        ? file.bytes()
+                        : Math.max(start, file.extents().get(i).end());
+                digest = digestOf(digest, file, start, end);
+                sections.add(new Section(file, List.copyOf(pieces), digest, isLast));
+                pieces.clear();
+                start = end;
+                weight = 0;
+            }
+        }
+        return sections;
+    }
+
+    long weight() {
+        return pieces.stream().mapToLong(LoadedFile.Piece::weight).sum();
+    }
+
+    /** The same rows under another digest, so that they are loaded once more. */
+    Section salted(String salt) {
+        MessageDigest both = Sha256.create();
+        both.update((digest + salt).getBytes(UTF_8));
+        return new Section(file, pieces, shortened(both), isLast);
+    }
+
+    private static String digestOf(String before, LoadedFile file, long start, long end) {
+        MessageDigest all = Sha256.create();
+        all.update(before.getBytes(UTF_8));
+        LongStream.range(0, (end - start + BLOCK_BYTES - 1) / BLOCK_BYTES)
+                .parallel()
+                .map(block -> start + block * BLOCK_BYTES)
+                .mapToObj(from -> file.naming(() -> digestOf(file.path(), from, Math.min(end, from + BLOCK_BYTES))))
+                .toList()
+                .forEach(all::update);
+        return shortened(all);
+    }
+
+    private static byte[] digestOf(Path path, long start, long end) throws IOException {
+        MessageDigest digest = Sha256.create();
+        try (FileChannel file = FileChannel.open(path)) {
+            InputStream in = new FileRange(file, start, end);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
+                digest.update(buffer, 0, count);
+            }
+        }
+        return digest.digest();
+    }
+
+    private static String shortened(MessageDigest digest) {
+        return Base64.getEncoder().encodeToString(Arrays.copyOf(digest.digest(), DIGEST_BYTES));
+    }
+}

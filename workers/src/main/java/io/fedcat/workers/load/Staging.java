@@ -1,0 +1,114 @@
+package io.fedcat.workers.load;
+
+import io.fedcat.model.schema.RowLayout;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.cache.Slices;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.layout.Sorter;
+import io.fedcat.workers.turn.SideBySide;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, checks, sorts and encodes the rows of one commit into local files. That is most of a load's work, and it needs no claim. */
+final class Staging implements AutoCloseable {
+    /** Decoded. Usual rows then make a file of about the size that compaction aims at. */
+    private static final long MOST_FILE_BYTES = 512 << 20;
+
+    private static final long LEAST_FILE_BYTES = 8 << 20;
+
+    private final Path directory;
+    private final Table table;
+    private final Projection columns;
+    private final ParquetFiles parquet = ParquetFiles.load();
+
+    Staging(Table table) throws IOException {
+        this.table = table;
+        this.columns = Projection.all(table, Editor.homeOf(table));
+        this.directory = TemporaryDirectories.create("load").toRealPath();
+    }
+
+    /** Whether the files can be added to another version of the table. */
+    boolean fits(Table later) {
+        return later.id() == table.id()
+                && later.schema().columns().equals(table.schema().columns())
+                && Editor.homeOf(later).mapping().equals(Editor.homeOf(table).mapping());
+    }
+
+    /**
+     * @param onProgress is told each share of the pieces' weight that is done
+     * @return none without rows
+     */
+    List<DataFile> stage(List<LoadedFile.Piece> pieces, LongConsumer onProgress) {
+        long weight = pieces.stream().mapToLong(LoadedFile.Piece::weight).sum();
+        RowLayout layout = layout();
+        if (layout == null) {
+            return write(sharesOf(pieces, weight, onProgress));
+        }
+        try (Sorter sorter = new Sorter(layout, table.schema().columns())) {
+            List<Supplier<BatchReader>> shares = sharesOf(pieces, weight, done -> onProgress.accept(done / 2));
+            SideBySide.run(
+                    shares.size(),
+                    Load.THREADS,
+                    share -> sorter.add(share, shares.get(share).get()));
+            List<Supplier<BatchReader>> files = sorter.files(fileBytes(sorter.bytes()));
+            return write(files.stream()
+                    .<Supplier<BatchReader>>map(file ->
+                            () -> reporting(file.get(), () -> onProgress.accept(weight / 2 / files.size())))
+                    .toList());
+        }
+    }
+
+    /** How the staged rows are arranged. */
+    @Nullable
+    RowLayout layout() {
+        return table.schema().layout();
+    }
+
+    private List<Supplier<BatchReader>> sharesOf(List<LoadedFile.Piece> pieces, long weight, LongConsumer onProgress) {
+        return Slices.of(pieces, LoadedFile.Piece::weight, fileBytes(weight)).stream()
+                .<Supplier<BatchReader>>map(some -> () -> BatchReader.concat(some, piece -> rowsOf(piece, onProgress)))
+                .toList();
+    }
+
+    private List<DataFile> write(List<Supplier<BatchReader>> files) {
+        return SideBySide.map(files.size(), Load.THREADS, file -> {
+                    try (BatchReader rows = files.get(file).get()) {
+                        return parquet.stage(directory, columns, rows);
+                    }
+                })
+                .stream()
+                .filter(file -> file.rows() > 0)
+                .toList();
+    }
+
+    private BatchReader rowsOf(LoadedFile.Piece piece, LongConsumer onProgress) {
+        return reporting(piece.rows(table.schema()), () -> onProgress.accept(piece.weight()));
+    }
+
+    private static BatchReader reporting(BatchReader rows, Runnable onEnd) {
+        return BatchReader.closing(rows, () -> {
+            rows.close();
+            onEnd.run();
+        });
+    }
+
+    /** Two files for each thread, so that they end at about the same time. */
+    private static long fileBytes(long total) {
+        return Math.max(LEAST_FILE_BYTES, Math.min(MOST_FILE_BYTES, total / (2L * Load.THREAD_COUNT) + 1));
+    }
+
+    @Override
+    public void close() throws IOException {
+        Disk.deleteTree(directory);
+    }
+}
