@@ -102,6 +102,17 @@ class LoadedTest(unittest.TestCase):
         self.assertCountEqual(day.to_arrow()["id"].to_pylist(), ids)
         self.assertCountEqual(pl.scan_iceberg(loaded).filter(pl.col("at") >= start, pl.col("at") < end).collect()["id"].to_list(), ids)
 
+    def test_polars_reads_a_widened_decimal_once_its_files_are_written_again(self) -> None:
+        table = self.rig.create("widened", {"id": "long", "fee": "decimal(9,2)"})
+        self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n")
+        self.rig.ingest(table, [{"id": 2, "fee": "2.25"}])
+        for digits in (12, 14, 38):
+            self.rig.alter(table, {"op": "widen", "column": "fee", "type": f"decimal({digits},2)"})
+            # The pool's folder may hold the claim for a moment.
+            rig.until(lambda: "compacted" in self.rig.run("folder", table, "--rewrite", "--once", "--json"), "no file was written again")
+            fees = pl.scan_iceberg(self.rig.front.load_table(table)).collect()["fee"]
+            self.assertCountEqual(fees.to_list(), [Decimal("-1.50"), Decimal("2.25")])
+
     def test_a_damaged_page_and_a_repeated_key_are_refused(self) -> None:
         table = self.rig.create("refused", {"id": "long", "tags": "map<string, double>"})
         file = self.rig.dir / "refused.parquet"

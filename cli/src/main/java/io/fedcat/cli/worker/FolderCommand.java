@@ -31,7 +31,9 @@ public final class FolderCommand extends WorkerCommand {
      * It lets the front show a table whose files an earlier release wrote. It is off because it reads every file's footer, at a
      * cost that was not measured. Turn it on when the front asks for it. See journal/bugs/queries/stock-engines-lost-moved-rows.md.
      */
-    @Option(names = "--rewrite", description = "Also write again the files in which stock engines would lose rows.")
+    @Option(
+            names = "--rewrite",
+            description = "Also write again the files in which stock engines would lose rows, or Polars would fail.")
     boolean rewrite;
 
     @Override

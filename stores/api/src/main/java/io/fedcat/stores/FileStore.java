@@ -155,7 +155,8 @@ public interface FileStore extends Store {
     Optional<Snapshot> compact(long token, Projection columns, Snapshot base, long targetBytes);
 
     /**
-     * Like {@link #compact}, but writes again one file of an earlier release, in which stock engines would lose rows.
+     * Like {@link #compact}, but writes again one file of an earlier release, in which stock engines would lose rows, or
+     * one from before a decimal was widened.
      *
      * @return empty if there is no such file
      */

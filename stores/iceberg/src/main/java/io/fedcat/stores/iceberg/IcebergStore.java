@@ -96,7 +96,7 @@ final class IcebergStore implements FileStore {
         this.attachedFiles = new AttachedFiles(io, manifests);
         this.deadFiles = new IcebergDeadFiles(io, layout, this::admit, this::keptBelow);
         this.readBack = new ReadBack(io, layout);
-        this.misread = new MisreadFiles(layout);
+        this.misread = new MisreadFiles(layout, true);
         this.confirmations = new Confirmations(io, layout);
     }
 

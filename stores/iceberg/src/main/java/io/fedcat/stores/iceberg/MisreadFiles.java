@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.types.Type.TypeID;
 
 /** Finds the files of one store in which a stock engine would lose rows. It reads a footer once for as long as the file is listed. */
@@ -18,12 +19,19 @@ final class MisreadFiles {
     record Misread(DataFile file, String reason) {}
 
     private final Layout layout;
+    private final boolean withNarrowerDecimals;
     private List<FileField> judgedFields = List.of();
 
     /** By manifest, the files that are known to be sound. A fold lists the same files in another manifest. */
     private final Map<String, Set<String>> sound = new HashMap<>();
 
     MisreadFiles(Layout layout) {
+        this(layout, false);
+    }
+
+    /** @param withNarrowerDecimals whether to find also the files on which Polars fails, which loses no rows */
+    MisreadFiles(Layout layout, boolean withNarrowerDecimals) {
+        this.withNarrowerDecimals = withNarrowerDecimals;
         this.layout = layout;
     }
 
@@ -47,7 +55,7 @@ final class MisreadFiles {
             List<DataFile> files = listing.bareFiles(DataFile::copyWithoutStats);
             Optional<Misread> found = files.parallelStream()
                     .filter(file -> sound.values().stream().noneMatch(known -> known.contains(file.location())))
-                    .flatMap(file -> Misreadings.in(io.newInputFile(layout.resolve(file.location())), fields, own)
+                    .flatMap(file -> reasonIn(io.newInputFile(layout.resolve(file.location())), fields, own)
                             .map(reason -> new Misread(file, reason))
                             .stream())
                     .findAny();
@@ -58,6 +66,11 @@ final class MisreadFiles {
         }
         sound.keySet().retainAll(listings.stream().map(MisreadFiles::pathOf).collect(Collectors.toSet()));
         return Optional.empty();
+    }
+
+    private Optional<String> reasonIn(InputFile file, List<FileField> fields, boolean own) {
+        return Misreadings.in(file, fields, own)
+                .or(() -> withNarrowerDecimals ? Misreadings.narrowerDecimalIn(file, fields) : Optional.empty());
     }
 
     static boolean wasInt(FileField field, List<Schema> written) {

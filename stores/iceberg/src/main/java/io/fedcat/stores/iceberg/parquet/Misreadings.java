@@ -3,9 +3,11 @@ package io.fedcat.stores.iceberg.parquet;
 import io.fedcat.model.schema.ColumnType.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
@@ -42,6 +44,25 @@ public final class Misreadings {
                     .flatMap(field -> footer.chunksOf(field.id()).stream()
                             .flatMap(chunk -> in(chunk, field.type().kind(), own).stream())
                             .map(what -> "'%s' has %s".formatted(field.name(), what)))
+                    .findFirst();
+        }
+    }
+
+    /** Says, for people, which decimal the file has in a narrower type than its column now. Polars fails on such a file. */
+    public static Optional<String> narrowerDecimalIn(InputFile input, List<FileField> fields) {
+        List<FileField> decimals = fields.stream()
+                .filter(field -> field.type().kind() == Kind.DECIMAL)
+                .toList();
+        if (decimals.isEmpty()) {
+            return Optional.empty();
+        }
+        try (CheckedFile file = CheckedFile.open(input)) {
+            List<SchemaElement> stored = file.footer().leaves();
+            return decimals.stream()
+                    .filter(field -> stored.stream()
+                            .anyMatch(leaf -> leaf.getField_id() == field.id()
+                                    && leaf.getPrecision() < field.type().precision()))
+                    .map(field -> "'%s' has fewer digits than its column".formatted(field.name()))
                     .findFirst();
         }
     }
