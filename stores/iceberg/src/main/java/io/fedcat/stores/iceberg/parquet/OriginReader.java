@@ -4,7 +4,6 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,16 +39,16 @@ public final class OriginReader {
     private static OriginRuns decode(FileIO io, DataFile file) throws IOException {
         Optional<OwnFile> opened = OwnFile.open(io, file, FIELDS);
         try (OwnFile own = opened.orElse(null)) {
-            if (own == null || !own.hasAllFields()) {
+            if (own == null || !own.hasFirstLeaves(LEAVES.size())) {
                 return OriginRuns.of(ParquetReader.open(io, file, FIELDS));
             }
             OriginRuns.Builder runs = new OriginRuns.Builder();
             for (RowGroup group : own.groups()) {
-                HeapBudget budget = new HeapBudget(file.path());
+
                 addGroup(
                         runs,
                         group.getNum_rows(),
-                        leaf -> new ChunkDecoder(LEAVES.get(leaf), own.chunkOf(group, leaf), budget));
+                        leaf -> ChunkDecoder.ofOwn(LEAVES.get(leaf), own.chunkOf(group, leaf), file.path()));
             }
             return runs.build();
         }
