@@ -32,7 +32,9 @@ TYPES = {
     "tags": ("map<string, double>", pa.map_(pa.string(), pa.float64())),
 }
 SCHEMA = pa.schema({name: arrow for name, (_, arrow) in TYPES.items()})
-DELTAS = {"n": "DELTA_BINARY_PACKED", "big": "DELTA_BINARY_PACKED", "name": "DELTA_BYTE_ARRAY", "raw": "DELTA_LENGTH_BYTE_ARRAY", "total": "DELTA_BYTE_ARRAY"}
+DELTAS = {
+    "n": "DELTA_BINARY_PACKED", "big": "DELTA_BINARY_PACKED",
+    "name": "DELTA_BYTE_ARRAY", "raw": "DELTA_LENGTH_BYTE_ARRAY", "total": "DELTA_BYTE_ARRAY"}
 WRITERS: list[rig.Row] = [
     {},
     {"compression": "none", "use_dictionary": False, "store_decimal_as_integer": True, "write_page_checksum": True},
@@ -52,7 +54,8 @@ def new_rows(first: int) -> pa.Table:
         return None if chance.random() < 0.2 else value
 
     def whole(bits: int) -> int:
-        return int(chance.choice([-2**(bits - 1), 2**(bits - 1) - 1, chance.randrange(-2**(bits - 1), 2**(bits - 1)) >> chance.randrange(bits)]))
+        half = 1 << (bits - 1)
+        return chance.choice([-half, half - 1, chance.randrange(-half, half) >> chance.randrange(bits)])
 
     return pa.Table.from_pylist([{
         "id": i,
@@ -86,7 +89,8 @@ class LoadedTest(unittest.TestCase):
         parts = [new_rows(i * ROWS_EACH) for i in range(len(WRITERS) + 1)]
         required = SCHEMA.set(0, SCHEMA.field(0).with_nullable(False))
         for i, options in enumerate(WRITERS):
-            pq.write_table(parts[i].cast(required), inputs / f"{i}.parquet", row_group_size=700, data_page_size=500, write_batch_size=150, **options)
+            pq.write_table(parts[i].cast(required), inputs / f"{i}.parquet",
+                           row_group_size=700, data_page_size=500, write_batch_size=150, **options)
         pl.DataFrame(parts[-1]).write_parquet(inputs / "polars.parquet")
         self.rig.run("load", table, inputs)
 
@@ -104,8 +108,7 @@ class LoadedTest(unittest.TestCase):
 
     def test_polars_reads_a_widened_decimal_once_its_files_are_written_again(self) -> None:
         table = self.rig.create("widened", {"id": "long", "fee": "decimal(9,2)"})
-        self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n")
-        self.rig.ingest(table, [{"id": 2, "fee": "2.25"}])
+        self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n2,2.25\n")
         for digits in (12, 14, 38):
             self.rig.alter(table, {"op": "widen", "column": "fee", "type": f"decimal({digits},2)"})
             # The pool's folder may hold the claim for a moment.
