@@ -3,8 +3,8 @@ package io.fedcat.workers.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.fedcat.stores.disk.FileRange;
 import io.fedcat.stores.Sha256;
+import io.fedcat.stores.disk.FileRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,7 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.Sha256;
 import io.fedcat.model.table.Edits;
+import io.fedcat.stores.Sha256;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayList;
@@ -12,10 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -125,7 +124,7 @@ public final class Draft implements AutoCloseable {
     }
 
     private void addFile(FileIO io, io.fedcat.stores.DataFile file, @Nullable AtomicLong nextPosition) {
-        
+
         Optional<OwnFile> opened = OwnFile.open(io, file, fields);
         if (opened.isEmpty()) {
             try (BatchReader rows = ParquetReader.throughDuckDb(io, file, fields)) {
@@ -133,34 +132,40 @@ public final class Draft implements AutoCloseable {
             }
             return;
         }
-        
+
         try (OwnFile own = opened.get()) {
-add(own, nextPosition); } }
+            add(own, nextPosition);
+        }
+    }
 
-void add(OwnFile own) { add(own, null); }
+    void add(OwnFile own) {
+        add(own, null);
+    }
 
-private static UnaryOperator<Batch> numbering(@Nullable AtomicLong nextPosition) { return batch -> nextPosition == null ? batch : batch.numbered(Edits.SOURCE, nextPosition.getAndAdd(batch.size())); }
+    private static UnaryOperator<Batch> numbering(@Nullable AtomicLong nextPosition) {
+        return batch ->
+                nextPosition == null ? batch : batch.numbered(Edits.SOURCE, nextPosition.getAndAdd(batch.size()));
+    }
 
-private void add(OwnFile own, @Nullable AtomicLong nextPosition) {
-int copied = leaves.size() - (nextPosition == null ? 0 : FileField.ORIGIN_FIELDS);
-            for (RowGroup group : own.groups()) {
-                long rows = group.getNum_rows();
-                // A staged file is a whole one, so its small groups have no neighbours.
-                boolean staysWhole = nextPosition != null
-                        || rows >= copiedRows()
-                        || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
-                if (staysWhole && own.hasFirstLeaves(copied)) {
-                    endGroup();
-                    List<Batch> origins =
-                            nextPosition == null ? List.of() : originsFrom(nextPosition.getAndAdd(rows), rows);
-                    addGroup(
-                            rows,
-                            leaf -> leaf < copied
-                                    ? own.chunkOf(group, leaf)
-                                    : encoder.encode(ORIGIN_LEAVES.get(leaf - copied), origins, true));
-                } else {
-                    addAll(own.rowsOf(List.of(group)).map(numbering(nextPosition)));
-                            }
+    private void add(OwnFile own, @Nullable AtomicLong nextPosition) {
+        int copied = leaves.size() - (nextPosition == null ? 0 : FileField.ORIGIN_FIELDS);
+        for (RowGroup group : own.groups()) {
+            long rows = group.getNum_rows();
+            // A staged file is a whole one, so its small groups have no neighbours.
+            boolean staysWhole =
+                    nextPosition != null || rows >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
+            if (staysWhole && own.hasFirstLeaves(copied)) {
+                endGroup();
+                List<Batch> origins =
+                        nextPosition == null ? List.of() : originsFrom(nextPosition.getAndAdd(rows), rows);
+                addGroup(
+                        rows,
+                        leaf -> leaf < copied
+                                ? own.chunkOf(group, leaf)
+                                : encoder.encode(ORIGIN_LEAVES.get(leaf - copied), origins, true));
+            } else {
+                addAll(own.rowsOf(List.of(group)).map(numbering(nextPosition)));
+            }
         }
     }
 
@@ -170,7 +175,7 @@ int copied = leaves.size() - (nextPosition == null ? 0 : FileField.ORIGIN_FIELDS
                 .get()
                 .map(said -> Signatures.before(footer, said, digests, signer))
                 .orElse(footer);
-}
+    }
 
     private static List<Batch> originsFrom(long first, long rows) {
         List<Batch> origins = new ArrayList<>();
