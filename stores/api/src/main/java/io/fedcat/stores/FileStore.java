@@ -10,13 +10,16 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +109,16 @@ public interface FileStore extends Store {
 
     /** Reads only the origins of a file of this store's own, or of its cache. */
     OriginRuns originsOf(DataFile file);
+
+    /**
+     * It is empty for a file that another writer made, or that has a narrower type than its column.
+     *
+     * @param local one of this store's files if that is on the local disk, or else a {@link #copy} that has these columns
+     * @param place gives an empty file with room for about so many bytes, if there is any
+     */
+    Optional<LiveCopy> liveCopy(
+            DataFile local, Projection columns, RoaringBitmap dead, LongFunction<Optional<Path>> place)
+            throws IOException;
 
     /** The same rows one by one. */
     default RowReader read(DataFile file, Projection columns) {

@@ -21,7 +21,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One query's use of a DuckDB. All that runs in it is one transaction, so {@code now()} stands still, and all that it defines is undone
@@ -151,7 +150,7 @@ final class Database implements AutoCloseable {
     }
 
     /** See {@link MaskFunction#add}. */
-    String mask(List<RoaringBitmap> ofFiles) {
+    String mask(List<LiveCopies.Masked> ofFiles) {
         return instance.masks().add(ofFiles);
     }
 

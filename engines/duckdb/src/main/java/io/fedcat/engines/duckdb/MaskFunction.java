@@ -16,10 +16,10 @@ import org.roaringbitmap.RoaringBitmap;
 final class MaskFunction implements DuckDBScalarFunction {
     static final String NAME = "fedcat_mask";
 
-    private final List<RoaringBitmap> masks = new CopyOnWriteArrayList<>();
+    private final List<LiveCopies.Masked> masks = new CopyOnWriteArrayList<>();
 
     /** Returns the condition that passes the live rows of a {@code read_parquet} of files with these masks, in order. */
-    synchronized String add(List<RoaringBitmap> ofFiles) {
+    synchronized String add(List<LiveCopies.Masked> ofFiles) {
         int first = masks.size();
         masks.addAll(ofFiles);
         return "%s(%s, file_index, file_row_number) IS NULL".formatted(NAME, first);
@@ -39,7 +39,9 @@ final class MaskFunction implements DuckDBScalarFunction {
         // Rows come in ascending runs of one file, and most come in one.
         for (int from = 0; from < count; ) {
             int to = endOfRun(files, rows, from, count);
-            mark(masks.get(firstMask + (int) files.get(from)), rows, from, to, isDead);
+            LiveCopies.Masked masked = masks.get(firstMask + (int) files.get(from));
+            masked.calls().increment();
+            mark(masked.file().dead(), rows, from, to, isDead);
             from = to;
         }
         VectorMemory.validityOf(output).put(isDead);

@@ -1,14 +1,17 @@
 package io.fedcat.engines.duckdb;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.engines.duckdb.LiveCopies.Masked;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.row.Projection;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,11 +29,9 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
     record Part(LocalFile file, List<LaneRange> ranges) {}
 
     /** The files that have dead rows get a scan of their own, so that the others' rows pass no test. */
-    List<String> ofWhole(List<LocalFile> files) {
+    List<String> ofWhole(List<LocalFile> files, LiveCopies copies) {
         List<LocalFile> plain =
                 files.stream().filter(file -> file.dead().isEmpty()).toList();
-        List<LocalFile> masked =
-                files.stream().filter(file -> !file.dead().isEmpty()).toList();
         List<String> scans = new ArrayList<>();
         if (!plain.isEmpty()) {
             scans.add(
@@ -38,10 +39,30 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
                             ? named(read("whole", plain, fields(ParquetScan::aliasOf)))
                             : read("whole", plain, fields(Column::name)));
         }
-        if (!masked.isEmpty()) {
-            scans.add(where(read("masked", masked, fields(ParquetScan::aliasOf)), isLive(masked)));
-        }
+        files.stream().filter(file -> !file.dead().isEmpty()).toList().parallelStream()
+                .map(file -> copies.of(file, database::afterClose))
+                .collect(groupingBy(Masked::slot))
+                .forEach((slot, masked) -> {
+                    List<LocalFile> read = masked.stream().map(Masked::file).toList();
+                    scans.add(
+                            slot.isPresent()
+                                    ? ofLiveCopies(
+                                            read, slot.getAsInt(), copies.scan().columns())
+                                    : where(read("masked", read, fields(ParquetScan::aliasOf)), database.mask(masked)));
+                });
         return scans;
+    }
+
+    /** The copies have only some columns, and DuckDB would take any other for null. */
+    private String ofLiveCopies(List<LocalFile> files, int slot, List<Column> copied) {
+        String fields = fields(ParquetScan::aliasOf);
+        String rows = slot == SlotKeeper.NO_SLOT
+                ? read("live", files, fields)
+                : read("slot_" + slot, files, fields + ", " + field(LiveCopy.fieldOf(slot), "is_dead", "boolean"))
+                        + " WHERE NOT is_dead";
+        return columns.stream()
+                .map(column -> Sql.as(copied.contains(column) ? valueOf(column) : TableView.MISREAD, column))
+                .collect(joining(", ", "SELECT ", " FROM (" + rows + ")"));
     }
 
     /** One scan for all the files, since each scan takes milliseconds to plan. */
@@ -94,7 +115,7 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
     }
 
     private String isLive(List<LocalFile> files) {
-        return database.mask(files.stream().map(LocalFile::dead).toList());
+        return database.mask(files.stream().map(Masked::new).toList());
     }
 
     private static String within(List<LaneRange> ranges) {

@@ -29,6 +29,9 @@ record TableView(
         long counted,
         List<Column> testedForNull,
         ReadAhead readers) {
+    /** Stands for a column that the query was found not to need. */
+    static final String MISREAD = "error('the plan of this query was misread')";
+
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
             Stores stores, Need need, Cover cover, boolean readsRows, SqlOptions options, Database database) {
@@ -102,7 +105,8 @@ record TableView(
                 parquet.ofParts(cached.parts()).ifPresent(parts::add);
             }
             List<Column> shielded = some.source().showsAttachedTable() ? testedForNull : List.of();
-            parquet.ofWhole(whole).forEach(part -> parts.add(NullTests.shield(part, shielded)));
+            parquet.ofWhole(whole, new LiveCopies(stores, scan))
+                    .forEach(part -> parts.add(NullTests.shield(part, shielded)));
         }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
@@ -111,8 +115,7 @@ record TableView(
             parts.add(select(columns, BatchVectors::expression) + " FROM " + call);
         }
         if (counted > 0 && !forCount) {
-            parts.add(select(columns, column -> "error('the plan of this query was misread')") + " FROM repeat(true, "
-                    + counted + ")");
+            parts.add(select(columns, column -> MISREAD) + " FROM repeat(true, " + counted + ")");
         }
         // To bind it, DuckDB would look for each file, and before it is known whether it may.
         database.execute("CREATE VIEW %s WITH (DEFER_BINDING) AS %s"
@@ -143,7 +146,11 @@ record TableView(
 
     /** Returns whether a copy may have been damaged. */
     boolean mendCopies() {
-        return !localFiles().filter(file -> file.mend(stores, scan)).toList().isEmpty();
+        LiveCopies live = new LiveCopies(stores, scan);
+        return !localFiles()
+                .filter(file -> live.dropIfDamaged(file) || file.mend(stores, scan))
+                .toList()
+                .isEmpty();
     }
 
     private Stream<LocalFile> localFiles() {

@@ -23,6 +23,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
@@ -33,6 +34,7 @@ import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
+import io.fedcat.stores.iceberg.parquet.LiveCopyWriter;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.OriginReader;
 import io.fedcat.stores.iceberg.parquet.OwnFooter;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -257,6 +260,14 @@ final class IcebergStore implements FileStore {
     @Override
     public OriginRuns originsOf(io.fedcat.stores.DataFile file) {
         return OriginReader.read(io, new LocalFileIO(), file);
+    }
+
+    @Override
+    public Optional<LiveCopy> liveCopy(
+            io.fedcat.stores.DataFile local, Projection columns, RoaringBitmap dead, LongFunction<Optional<Path>> place)
+            throws IOException {
+        return LiveCopyWriter.write(
+                new LocalFileIO(), local, FileField.of(columns).subList(0, columns.size()), dead, place);
     }
 
     @Override

@@ -84,6 +84,14 @@ public record FileField(int id, String name, ColumnType type) {
         return Stream.concat(columns.stream(), ORIGIN.stream()).toList();
     }
 
+    /** As {@link #withOrigin}, but under ids that no file has, for a reader of a copy that lacks the origins' bytes. */
+    static List<FileField> withUnreadOrigin(List<FileField> columns) {
+        return Stream.concat(
+                        columns.stream(),
+                        ORIGIN.stream().map(field -> new FileField(-field.id, field.name, field.type)))
+                .toList();
+    }
+
     /** One for each column, then the origin's source, lane and position. */
     public static List<FileField> of(Projection columns) {
         List<FileField> fields = new ArrayList<>();

@@ -107,6 +107,15 @@ final class OwnFile implements AutoCloseable {
         return Arrays.stream(places, 0, count).allMatch(place -> place >= 0);
     }
 
+    /** Of the fields that were asked for. */
+    long chunkBytes() {
+        return groups().stream()
+                .flatMap(group ->
+                        Arrays.stream(places).filter(place -> place >= 0).mapToObj(group.getColumns()::get))
+                .mapToLong(chunk -> chunk.getMeta_data().getTotal_compressed_size())
+                .sum();
+    }
+
     /** @param leaf its index among those that were asked for. The file must have it. */
     EncodedChunk chunkOf(RowGroup group, int leaf) {
         ColumnMetaData chunk = group.getColumns().get(places[leaf]).getMeta_data();

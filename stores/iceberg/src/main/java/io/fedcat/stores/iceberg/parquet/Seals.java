@@ -24,7 +24,23 @@ public final class Seals {
     private static final int FRAME_START_BYTES = Integer.BYTES + 1;
     private static final int MAX_FRAME_HEADER_BYTES = 18;
 
+    private interface Source {
+        void read(long position, byte[] into, int offset, int count);
+    }
+
     private Seals() {}
+
+    /** For bytes that are being written at this place. */
+    static Seal.Stretch stretchOf(long start, byte[] bytes) {
+        return new Seal.Stretch(start, bytes.length, Checksums.of(bytes, bytes.length));
+    }
+
+    /** The same, but only for their headers if they are pages. */
+    static List<Seal.Stretch> headersOf(long start, byte[] bytes) {
+        Source source = (at, into, offset, count) -> System.arraycopy(bytes, (int) (at - start), into, offset, count);
+        return headersIn(source, new Part(Checksums.EVERY_FIELD, start, bytes.length, 0))
+                .orElseGet(() -> List.of(stretchOf(start, bytes)));
+    }
 
     /** Empty if the copy lacks one of these fields or is damaged, or if the file has none of fedcat's checksums. */
     public static Optional<Seal> of(Path copy, long bytes, List<FileField> fields) {
@@ -41,7 +57,7 @@ public final class Seals {
                 boolean beginsAChunk = part.field() != Checksums.EVERY_FIELD
                         && (before == null || before.length() != Checksums.MAX_PART_BYTES);
                 before = part;
-                stretches.addAll((beginsAChunk ? headersIn(file, part) : Optional.<List<Seal.Stretch>>empty())
+                stretches.addAll((beginsAChunk ? headersIn(file::read, part) : Optional.<List<Seal.Stretch>>empty())
                         .orElseGet(() -> List.of(new Seal.Stretch(part.start(), part.length(), part.checksum()))));
             }
             return Optional.of(new Seal(bytes, stretches));
@@ -51,7 +67,7 @@ public final class Seals {
     }
 
     /** Empty unless the part consists of whole pages, each a frame with a checksum. */
-    private static Optional<List<Seal.Stretch>> headersIn(CheckedFile file, Part part) {
+    private static Optional<List<Seal.Stretch>> headersIn(Source file, Part part) {
         List<Seal.Stretch> headers = new ArrayList<>();
         byte[] bytes = new byte[MAX_HEADER_BYTES];
         long end = part.start() + part.length();
