@@ -116,7 +116,7 @@ public final class IcebergProvider implements FileStore.Provider {
     @Override
     public ExistingTable inspect(Location metadata, StoreSettings settings) {
         try (SupportsPrefixOperations io = fileIo(metadata, settings)) {
-            return new Inspection(io).of(Layout.rootOf(metadata));
+            return new Inspection(metadata.isLocal() ? io : new ShallowFileIO(io)).of(Layout.rootOf(metadata));
         }
     }
 
