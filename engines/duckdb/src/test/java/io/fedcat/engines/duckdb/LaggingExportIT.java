@@ -143,6 +143,20 @@ class LaggingExportIT {
         assertThat(check(table)).isNotEmpty();
     }
 
+    /** A search would take the hand-off in. One may also come by the clock, so this is tried until none has. */
+    @Test
+    void rowsThatAnEditAddsNeedNoSearch() {
+        TestTable table = CATALOG.create("lagging.added", "a int");
+        await().atMost(Duration.ofMinutes(2)).until(() -> {
+            long id = 2 * table.cut().version();
+            table.put(LOG, id, id + 1, any -> Map.of("a", 1));
+            List<String> before = check(table);
+            table.move(LOG, FILES);
+            editAny(table, new Random(id), id + 1);
+            return check(table).containsAll(before);
+        });
+    }
+
     @Test
     void filesThatAFoldHasReplacedAreListedOnlyUnderAPin() throws IOException {
         TestTable table = CATALOG.create("lagging.folded", "a int");

@@ -7,7 +7,6 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Projection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,14 +27,12 @@ record Masks(Map<String, RoaringBitmap> stored, Map<String, RoaringBitmap> cache
         if (table.edits().dead().isEmpty()) {
             return new Masks(stored, Map.of()).forCover(stores, table, cover);
         }
-        DeadSet dead = stores.deadRows().of(table);
         for (Source source : base.table().sources()) {
             if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
                 Projection origins = Projection.of(table, source, List.of());
                 stores
                         .files(table, source)
                         .plan(source.files(), origins, origins, any -> true)
-                        .filter(file -> dead.mostIn(file) > 0)
                         .toList()
                         .parallelStream()
                         .forEach(file -> add(

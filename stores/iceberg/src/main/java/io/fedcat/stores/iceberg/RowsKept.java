@@ -21,11 +21,11 @@ import java.util.stream.IntStream;
 final class RowsKept {
     private RowsKept() {}
 
-    /** Whether the later cut has the same columns and stores, has taken back no position, and has no row that an edit has added or revived. */
+    /** Whether the later cut has the same columns and stores, has taken back no position, and has no row that an edit has revived. */
     static boolean onlyBoundsAdvanced(Table earlier, Table later) {
         return earlier.changedAt() <= later.changedAt()
                 && earlier.schema().id() == later.schema().id()
-                && earlier.edits().written() == later.edits().written()
+                && earlier.edits().written() <= later.edits().written()
                 && earlier.edits().resetAt() == later.edits().resetAt()
                 && earlier.sources().size() == later.sources().size()
                 && IntStream.range(0, later.sources().size())
@@ -44,13 +44,13 @@ final class RowsKept {
     }
 
     /**
-     * Whether the file stores have gained exactly as many rows as have left the logs and row stores. Then none has gone to a row store,
+     * Whether the file stores have gained exactly as many rows as edits have added, and as have left the logs and row stores. Then none has gone to a row store,
      * where the snapshot would show it a second time, and none was given up. A log that {@linkplain CoverExtension#movesIntoRows moves into a row store} must have given the files none.
      *
      * @param cover of the later cut, and of all that has left since the earlier one
      */
     static boolean allWentToFiles(Table earlier, Table later, Cover cover) {
-        long balance = 0;
+        long balance = earlier.edits().written() - later.edits().written();
         for (Source source : later.sources()) {
             Source before = earlier.source(source.name());
             if (source.kind() == SourceKind.FILES) {

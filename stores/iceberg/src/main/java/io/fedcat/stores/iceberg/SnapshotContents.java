@@ -42,6 +42,10 @@ record SnapshotContents(
             List<ExportedManifest> manifests,
             Map<String, String> copies,
             List<MisfitFile> misfits) {
+        Base with(Table withMoreFiles, List<ExportedManifest> all) {
+            return new Base(withMoreFiles, foundAtNanos, store, columns, schema, all, copies, misfits);
+        }
+
         Duration age() {
             return Duration.ofNanos(System.nanoTime() - foundAtNanos);
         }
@@ -58,6 +62,7 @@ record SnapshotContents(
      * @param io through which to write the files that nobody has written yet
      */
     SnapshotContents extendedTo(Table later, Stores stores, SupportsPrefixOperations io) {
+        AddedRows edited = AddedRows.between(table, later, base);
         CoverExtension.Result result = new CoverExtension(
                         stores, table, later, base.store().icebergCache().through(io))
                 .of(cover);
@@ -77,13 +82,15 @@ record SnapshotContents(
         }
         Masks extendedMasks = table.edits().dead().equals(later.edits().dead())
                 ? masks.forCover(stores, later, extended)
-                : Masks.of(stores, later, base, extended);
+                : Masks.of(stores, later, edited.base(), extended);
         return new SnapshotContents(
                 later,
-                base,
+                edited.base(),
                 extended,
                 allWritten,
                 extendedMasks,
-                Stream.concat(misread.stream(), found.stream()).toList());
+                Stream.of(misread, found, edited.misread())
+                        .flatMap(List::stream)
+                        .toList());
     }
 }
