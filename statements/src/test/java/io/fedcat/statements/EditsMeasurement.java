@@ -44,7 +44,7 @@ import java.util.stream.LongStream;
  */
 public final class EditsMeasurement {
     private static final TableName TABLE = TableName.parse("port.events");
-    private static final int RUNS = 9;
+    private static final int RUNS = 24;
     private static final int LANES = 64;
     private static final int RUN = 625;
     private static final int ROWS_PER_FILE = 100 * LANES * RUN;

@@ -22,8 +22,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +33,18 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Spares the files that are scanned again and again the {@link MaskFunction}, which triples the time of a scan. Once that has tested
- * half of a file's rows, the next scan of the same columns has a {@link LiveCopy} made in the background. A copy changes no answer,
- * and one that fails in any way is given up. See journal/decisions/live-copies.md.
+ * half of a file's rows, the next scan of the same columns makes a {@link LiveCopy} that drops no row, and so decodes nothing. If rows then
+ * stop dying, one without the dead rows replaces it. A copy changes no answer, and one that fails in any way is given up.
+ * See journal/decisions/live-copies.md.
  */
 record LiveCopies(Stores stores, TableScan scan) {
     private static final System.Logger LOG = System.getLogger(LiveCopies.class.getName());
 
     /** The function takes about a millisecond for so many. */
     private static final long LEAST_ROWS = 32_768;
+
+    /** After so many scans without a new death, the dead rows are dropped. */
+    private static final int STEADY_SCANS = 8;
 
     /** A copy of a file that has long been queried is kept for longer. Most of a busy table's files are replaced within seconds. */
     private static final Duration LEAST_KEPT = Duration.ofMinutes(1);
@@ -87,15 +93,19 @@ record LiveCopies(Stores stores, TableScan scan) {
                                         ? new Scanned(scan.table().id(), rows)
                                         : known)
                                 .weighedWith(file.dead()));
+        if (scanned.beginsFirstCopy()) {
+            make(file, new RoaringBitmap(), scanned);
+        }
         Made made = scanned.made;
-        if (made == null) {
-            scanned.rowsToDropNow(file.dead()).ifPresent(dropped -> MAKERS.execute(() -> make(file, dropped, scanned)));
-        } else {
+        if (made != null) {
             try {
                 LocalCopyCache.Copy copy =
                         scanned.acquire(made.room).orElseThrow(() -> new IOException("it has lost its room"));
                 atEnd.accept(copy::release);
                 OptionalInt slot = made.slots.slotFor(file.dead(), atEnd);
+                if (slot.orElse(SlotKeeper.NO_SLOT) != SlotKeeper.NO_SLOT && scanned.beginsToDrop(file.dead())) {
+                    MAKERS.execute(() -> make(file, file.dead(), scanned));
+                }
                 if (slot.isPresent()) {
                     return new Masked(new LocalFile(file.split(), copy), slot, scanned.calls);
                 }
@@ -136,8 +146,8 @@ record LiveCopies(Stores stores, TableScan scan) {
                                 scanned.acquire(room).ifPresent(copy -> taken.put(room, copy));
                                 return Optional.ofNullable(taken.get(room)).map(LocalCopyCache.Copy::path);
                             })
-                    .ifPresent(live -> taken.forEach(
-                            (room, copy) -> scanned.made = new Made(room, new SlotKeeper(copy.path(), live, dropped))));
+                    .ifPresent(live -> taken.forEach((room, copy) ->
+                            scanned.replace(new Made(room, new SlotKeeper(copy.path(), live, dropped)))));
         } catch (IOException | StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Made no copy of the live rows of " + stored.path(), e);
         } finally {
@@ -173,6 +183,7 @@ record LiveCopies(Stores stores, TableScan scan) {
         private int heapBytes;
         private boolean isMaking;
         private long lastDead;
+        private int steadyScans;
 
         Scanned(long table, long rows) {
             this.table = table;
@@ -185,19 +196,26 @@ record LiveCopies(Stores stores, TableScan scan) {
             return this;
         }
 
-        /** Empty unless a copy is due. While rows keep dying, none is dropped, since that needs decoding and spares no scan its slot. */
-        synchronized Optional<RoaringBitmap> rowsToDropNow(RoaringBitmap mask) {
-            boolean isSteady = mask.getLongCardinality() == lastDead;
+        synchronized boolean beginsFirstCopy() {
+            return beginsIf(made == null && calls.sum() * Batch.MAX_ROWS >= rows / 2);
+        }
+
+        /** Counts a scan that needs a slot. */
+        synchronized boolean beginsToDrop(RoaringBitmap mask) {
+            steadyScans = mask.getLongCardinality() == lastDead ? steadyScans + 1 : 1;
             lastDead = mask.getLongCardinality();
-            if (isMaking || calls.sum() * Batch.MAX_ROWS < rows / 2) {
-                return Optional.empty();
-            }
-            isMaking = true;
-            return Optional.of(isSteady ? mask : new RoaringBitmap());
+            return beginsIf(steadyScans >= STEADY_SCANS);
+        }
+
+        private boolean beginsIf(boolean isDue) {
+            boolean begins = isDue && !isMaking;
+            isMaking |= begins;
+            return begins;
         }
 
         synchronized void endMaking() {
             calls.reset();
+            steadyScans = 0;
             isMaking = false;
         }
 
@@ -206,10 +224,16 @@ record LiveCopies(Stores stores, TableScan scan) {
                     .acquire(table, new DataFile(room.name + ".parquet", rows, room.bytes, Map.of()), room.name);
         }
 
-        synchronized void giveUp() {
+        void giveUp() {
+            replace(null);
+        }
+
+        /** Queries may still be reading the old one. If they do for longer than this waits, it goes like any unused copy. */
+        synchronized void replace(@Nullable Made next) {
             Optional.ofNullable(made)
-                    .ifPresent(old -> LocalCopyCache.ofThisProcess().forget(table, old.room.name, any -> true));
-            made = null;
+                    .ifPresent(old -> CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, MAKERS)
+                            .execute(() -> LocalCopyCache.ofThisProcess().forget(table, old.room.name, any -> true)));
+            made = next;
         }
 
         Duration keptFor() {

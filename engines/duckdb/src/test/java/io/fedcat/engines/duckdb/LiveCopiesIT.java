@@ -105,7 +105,7 @@ class LiveCopiesIT {
         Version earlier = table.delete(id -> id == 7);
         Version copied = table.delete(id -> id < 100_000 && id % 10 == 3);
         table.checkUntilCopied(copied);
-        assertThat(table.plan(copied)).doesNotContain("is_dead");
+        await().atMost(Duration.ofMinutes(2)).until(() -> !table.plan(copied).contains("is_dead"));
 
         List<Version> versions = new ArrayList<>(List.of(earlier, copied));
         LongStream.range(0, 10).forEach(rest -> versions.add(table.delete(id -> id % 97 == rest)));
