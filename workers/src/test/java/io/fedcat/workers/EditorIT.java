@@ -144,6 +144,28 @@ class EditorIT extends OnOneTable {
         }
     }
 
+    /** The first row is in a file. The others are in the log, and the last goes on to the row store, where it is the one corrected. */
+    @Test
+    void anEditIsNotWorkedOutAgainForACorrectionThatCannotHaveReachedItsRows() {
+        for (long id : List.of(1L, 250L, 251L)) {
+            List<Long> plans = new ArrayList<>();
+            new Editor(shipments.context("slow")).apply(() -> {
+                RowChanges changes = withStatus(id, "slow");
+                plans.add(changes.version());
+                if (plans.size() == 1) {
+                    if (id == 251) {
+                        shipments.move(LOG, ROWS);
+                    }
+                    correct(List.of(Correction.update(Map.of("id", id == 251 ? id : 101), Map.of("weight", (int) id))));
+                }
+                return changes;
+            });
+            shipments.expectApplied(setStatus(id, "slow"));
+            assertThat(plans).hasSize(id == 251 ? 2 : 1);
+        }
+        assertSound();
+    }
+
     @Test
     void aStreamOfEditsDoesNotStarveACorrector() {
         List<Long> edited = new ArrayList<>();

@@ -71,7 +71,9 @@ public final class Editor {
                     if (!(OVERTAKEN.contains(code) || code == ErrorCode.CLAIM_ENDED) || !patience.pause()) {
                         throw new CatalogException(refusal.get());
                     }
-                    changes = plan.get();
+                    changes = code == ErrorCode.RANGE_CORRECTED
+                            ? ifUncorrected(changes, turn.table()).orElseGet(plan)
+                            : plan.get();
                     if (code == ErrorCode.CLAIM_ENDED) {
                         break;
                     }
@@ -92,6 +94,13 @@ public final class Editor {
                 .orElseThrow(() -> ErrorCode.WRONG_SOURCE_KIND.exception(
                         "expected %s to have a file store of its own, in which to record changed rows; found none. Attach a source of kind files",
                         table.name()));
+    }
+
+    /** The same changes as of a later cut, if no correction until then can have reached their rows. */
+    private Optional<RowChanges> ifUncorrected(RowChanges changes, Table now) {
+        return Correctable.anyOf(context.stores(), changes, now)
+                ? Optional.empty()
+                : Optional.of(new RowChanges(changes.read(), now.changedAt(), changes.killed(), changes.added()));
     }
 
     private Optional<Problem> commit(Turn turn, RowChanges changes, KeyChanges keys, Supplier<List<Change>> alongside) {

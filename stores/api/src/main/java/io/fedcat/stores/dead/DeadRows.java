@@ -152,6 +152,19 @@ public final class DeadRows {
         return mask(table, table.editStore().orElseThrow(), file, positions, mayHave, origins);
     }
 
+    /** How many of some origins a file of one of the table's own stores has. */
+    public long countIn(Table table, Source source, DataFile file, DeadSet origins) {
+        return origins.mostIn(file) == 0
+                ? 0
+                : remembered(
+                                new FileKey(Tenancy.of(table, source), file.path()),
+                                OriginRuns.class,
+                                OriginRuns::heapBytes,
+                                () -> stores.files(table, source).originsOf(file))
+                        .rowsOf(origins)
+                        .getLongCardinality();
+    }
+
     private RoaringBitmap mask(
             Table table,
             Source source,
