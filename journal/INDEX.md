@@ -63,6 +63,7 @@
 |---|---|---|---|
 | [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
 | [A keyed table's publisher resolves its records](decisions/keyed-tables.md) | 2027-01-08 | in use |  |
+| [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
 
 ## Decisions: queries
 
