@@ -19,6 +19,7 @@ final class RowPicker {
     /** Nine in ten skewed corrections fall on every tenth stretch of this many rows, as long as those have any left. */
     private static final int STRETCH = 5_000;
 
+    @SuppressWarnings("ArrayRecordComponent") // Nothing compares them.
     private record Arrived(long atMs, long[] ends) {}
 
     private final Ledger ledger;
