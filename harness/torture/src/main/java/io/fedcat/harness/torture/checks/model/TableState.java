@@ -51,7 +51,8 @@ public record TableState(
                 .map(spec -> emptySource(spec, columns, version))
                 .toList();
         UpsertSpec keyed = create.upsert();
-        Schema schema = new Schema(version, columns, keyed == null ? null : keyed.in(new Schema(version, columns)));
+        Schema plain = new Schema(version, columns);
+        Schema schema = keyed == null ? plain : new Schema(version, columns, keyed.in(plain), null);
         Table table = new Table(create.table(), version, version, schema, sources);
         return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of());
     }
