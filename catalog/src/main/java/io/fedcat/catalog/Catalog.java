@@ -249,8 +249,7 @@ public final class Catalog implements CatalogView {
     }
 
     private TableList page(Stream<TableName> names, int limit) {
-        List<TableList.Entry> found = names.limit(pageSize(limit) + 1L)
-                .map(name -> Objects.requireNonNull(find(name)))
+        List<TableList.Entry> found = state.tables().findAll(names.limit(pageSize(limit) + 1L).toList())
                 .map(table -> new TableList.Entry(
                         table.name(),
                         table.id(),

@@ -62,7 +62,8 @@ record LaneIndex(HashTrie<TableName, Object> byTable, int size) {
     /** The token of the claim that has a run with this start. */
     @Nullable
     Long tokenAt(TableName table, Start start) {
-        Cover cover = runsOn(table).get(start);
+        Object runs = byTable.get(table);
+        Cover cover = runs instanceof Claim only && only.kind() != start.kind ? null : treeOf(runs).get(start);
         return cover == null ? null : cover.token;
     }
 

@@ -79,6 +79,11 @@ public final class Tables {
         return found == null ? null : found.table();
     }
 
+    /** Those of these that exist, in their order. It is quicker than asking for each. */
+    public Stream<Table> findAll(List<TableName> names) {
+        return live.byName().getAll(names).stream().map(KeptTable::table);
+    }
+
     /** Those of these that exist and are not packed, perhaps as of earlier publishes. It is quicker than asking for each. */
     public List<Table> unpackedAmong(List<TableName> names) {
         List<KeptTable> found = live.byName().getAll(names);
