@@ -1,5 +1,7 @@
 package io.fedcat.server.audit;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.read.ReadIndexProtocol;
 import io.fedcat.server.rejoin.RejoinGate;
@@ -22,6 +24,8 @@ import java.util.Set;
  * forerunners attested, until a read round has told it how far the log was committed.
  */
 public final class Succession {
+    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
     /** Among more, two are no majority, and a second follower can stand in for one that is behind. */
     private static final int MOST_VOTERS = 3;
 
@@ -75,8 +79,8 @@ public final class Succession {
                 && !machine.votersChangedSince(match.entry().index());
         if (sameVoters
                 && voters.current().size() <= MOST_VOTERS
-                && voters.current().contains(match.leader())) {
-            leadership.inherit(match.entry());
+                && voters.current().contains(match.leader()) && leadership.inherit(match.entry())) {
+            LOG.info("Serving entry {}, which {} matched, until another voter has applied a later one", match.entry().index(), match.leader().name());
         }
     }
 

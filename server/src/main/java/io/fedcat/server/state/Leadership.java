@@ -115,11 +115,13 @@ public final class Leadership {
     }
 
     /** Reveals an entry of an earlier term, which a majority has matched and beyond which no node can have shown any. */
-    public synchronized void inherit(Applied entry) {
-        if (!established && stampMs() <= entry.catalog().clockMs() + Catalog.CLOCK_LAG_MS) {
-            revealed = entry;
-            established = true;
+    public synchronized boolean inherit(Applied entry) {
+        if (established || stampMs() > entry.catalog().clockMs() + Catalog.CLOCK_LAG_MS) {
+            return false;
         }
+        revealed = entry;
+        established = true;
+        return true;
     }
 
     synchronized void applied(Applied entry) {
