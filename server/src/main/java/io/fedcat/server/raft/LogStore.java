@@ -1,5 +1,6 @@
 package io.fedcat.server.raft;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class LogStore implements LogStorage {
     private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
+    /** The library's header, and then the first field, which is the entry's type. */
+    private static final byte[] HEAD_OF_DATA = Arrays.copyOf(CODEC.encoder().encode(new LogEntry(EntryType.ENTRY_TYPE_DATA)), LogEntryV2CodecFactory.HEADER_SIZE + 2);
+
     private final SegmentLog log;
     private final DiskState disk;
 
@@ -36,6 +40,9 @@ final class LogStore implements LogStorage {
     @Override
     public boolean init(LogStorageOptions options) {
         for (long index = log.firstIndex(); index < log.nextIndex(); index++) {
+            if (isLargeData(index)) {
+                continue;
+            }
             LogEntry entry = requireNonNull(getEntry(index));
             if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
                 options.getConfigurationManager().add(configurationOf(entry));
@@ -121,6 +128,14 @@ final class LogStore implements LogStorage {
     @Override
     public void shutdown() {
         write(log::close);
+    }
+
+    private boolean isLargeData(long index) {
+        try {
+            return Arrays.equals(log.headIfLarge(index, HEAD_OF_DATA.length), HEAD_OF_DATA);
+        } catch (IOException e) {
+            throw Halt.because("the log cannot be read", e);
+        }
     }
 
     private boolean write(DiskHealth.SyncedWrite write) {

@@ -1,5 +1,8 @@
 package io.fedcat.server.storage;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int READ_AHEAD_BYTES = 64 << 10;
+ private static final int LARGE_BYTES = 4 << 10;
     private static final Pattern NAME = Pattern.compile("\\d{19}\\.log");
 
     private final Path path;
@@ -34,7 +38,7 @@ final class Segment {
 
     private int count;
 
-    /** The bytes last read, from {@code windowStart} on. A restart reads every record twice, and in order. */
+    /** The bytes last read, from {@code windowStart} on. Records are mostly read in order. */
     private byte[] window = {};
 
     private int windowStart;
@@ -46,9 +50,27 @@ final class Segment {
         this.path = directory.resolve(nameFor(firstIndex));
         this.firstIndex = firstIndex;
         this.file = new RandomAccessFile(path.toFile(), "rw");
-        ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(path));
-        while (readRecord(contents, nextIndex()) != null) {
-            endsAt(contents.position());
+        takeInRecords();
+    }
+
+    private void takeInRecords() throws IOException {
+        long fileBytes = file.length();
+        byte[] record = new byte[0];
+        try (DataInputStream in =
+                new DataInputStream(new BufferedInputStream(new FileInputStream(path.toFile()), READ_AHEAD_BYTES))) {
+            while (fileBytes - bytes() >= HEADER_BYTES) {
+                int length = in.readInt();
+                int checksum = in.readInt();
+                if (length <= 0 || length > fileBytes - bytes() - HEADER_BYTES) {
+                    return;
+                }
+                record = length > record.length ? new byte[length] : record;
+                in.readFully(record, 0, length);
+                if (checksum(nextIndex(), record, length) != checksum) {
+                    return;
+                }
+                endsAt(bytes() + HEADER_BYTES + length);
+            }
         }
     }
 
@@ -87,7 +109,7 @@ final class Segment {
                 .sum());
         long index = nextIndex();
         for (byte[] record : records) {
-            batch.putInt(record.length).putInt(checksum(index++, record)).put(record);
+            batch.putInt(record.length).putInt(checksum(index++, record, record.length)).put(record);
         }
         synchronized (this) {
             file.seek(bytes());
@@ -108,6 +130,17 @@ final class Segment {
             throw new IOException("Entry " + index + " in " + path + " fails its checksum.");
         }
         return record;
+    }
+
+    /** The first bytes of a record that this segment has, unchecked. It gives none of a small one, which is as quick to read whole. */
+    synchronized byte[] headIfLarge(long index, int length) throws IOException {
+        int slot = (int) (index - firstIndex);
+        byte[] head = new byte[offsets[slot + 1] - offsets[slot] > LARGE_BYTES ? length : 0];
+        if (head.length > 0) {
+            file.seek((long) offsets[slot] + HEADER_BYTES);
+            file.readFully(head);
+        }
+        return head;
     }
 
     /** Durably removes the records from {@code index} on, and whatever else follows the ones before it. */
@@ -184,13 +217,13 @@ final class Segment {
         }
         byte[] record = new byte[length];
         in.get(record);
-        return checksum(index, record) == checksum ? record : null;
+        return checksum(index, record, length) == checksum ? record : null;
     }
 
-    private static int checksum(long index, byte[] record) {
+    private static int checksum(long index, byte[] record, int length) {
         CRC32C crc = new CRC32C();
         crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, index));
-        crc.update(record);
+        crc.update(record, 0, length);
         return (int) crc.getValue();
     }
 }

@@ -87,6 +87,11 @@ public final class SegmentLog implements AutoCloseable {
         return segment == null ? null : segment.getValue().read(index);
     }
 
+    /** See {@link Segment#headIfLarge}. The log must hold the record. */
+    public byte[] headIfLarge(long index, int length) throws IOException {
+        return segments.floorEntry(index).getValue().headIfLarge(index, length);
+    }
+
     public void append(List<byte[]> records) throws IOException {
         if (deletions.isCompletedExceptionally()) {
             awaitDeletions();
