@@ -40,7 +40,6 @@ import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -249,7 +248,8 @@ public final class Catalog implements CatalogView {
     }
 
     private TableList page(Stream<TableName> names, int limit) {
-        List<TableList.Entry> found = state.tables().findAll(names.limit(pageSize(limit) + 1L).toList())
+        List<TableList.Entry> found = state.tables()
+                .findAll(names.limit(pageSize(limit) + 1L).toList())
                 .map(table -> new TableList.Entry(
                         table.name(),
                         table.id(),

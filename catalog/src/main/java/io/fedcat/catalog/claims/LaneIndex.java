@@ -63,7 +63,9 @@ record LaneIndex(HashTrie<TableName, Object> byTable, int size) {
     @Nullable
     Long tokenAt(TableName table, Start start) {
         Object runs = byTable.get(table);
-        Cover cover = runs instanceof Claim only && only.kind() != start.kind ? null : treeOf(runs).get(start);
+        Cover cover = runs instanceof Claim only && only.kind() != start.kind
+                ? null
+                : treeOf(runs).get(start);
         return cover == null ? null : cover.token;
     }
 

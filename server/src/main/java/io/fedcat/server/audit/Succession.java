@@ -1,7 +1,5 @@
 package io.fedcat.server.audit;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.read.ReadIndexProtocol;
 import io.fedcat.server.rejoin.RejoinGate;
@@ -12,6 +10,8 @@ import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.VoterSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets the new leader of three voters serve cuts while its only follower still applies a backlog. It runs on the peer loop.
@@ -79,8 +79,12 @@ public final class Succession {
                 && !machine.votersChangedSince(match.entry().index());
         if (sameVoters
                 && voters.current().size() <= MOST_VOTERS
-                && voters.current().contains(match.leader()) && leadership.inherit(match.entry())) {
-            LOG.info("Serving entry {}, which {} matched, until another voter has applied a later one", match.entry().index(), match.leader().name());
+                && voters.current().contains(match.leader())
+                && leadership.inherit(match.entry())) {
+            LOG.info(
+                    "Serving entry {}, which {} matched, until another voter has applied a later one",
+                    match.entry().index(),
+                    match.leader().name());
         }
     }
 

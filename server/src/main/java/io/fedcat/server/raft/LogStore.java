@@ -1,6 +1,5 @@
 package io.fedcat.server.raft;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -19,6 +18,7 @@ import io.fedcat.server.storage.Position;
 import io.fedcat.server.storage.SegmentLog;
 import io.fedcat.server.storage.VoterSet;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,8 @@ final class LogStore implements LogStorage {
     private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
 
     /** The library's header, and then the first field, which is the entry's type. */
-    private static final byte[] HEAD_OF_DATA = Arrays.copyOf(CODEC.encoder().encode(new LogEntry(EntryType.ENTRY_TYPE_DATA)), LogEntryV2CodecFactory.HEADER_SIZE + 2);
+    private static final byte[] HEAD_OF_DATA = Arrays.copyOf(
+            CODEC.encoder().encode(new LogEntry(EntryType.ENTRY_TYPE_DATA)), LogEntryV2CodecFactory.HEADER_SIZE + 2);
 
     private final SegmentLog log;
     private final DiskState disk;

@@ -13,13 +13,13 @@ import java.util.concurrent.locks.LockSupport;
 public final class PacedOutput extends OutputStream {
     private static final int PIECE_BYTES = 2 << 20;
 
-/** A cut that waits for the core waits no longer than this. */
-private static final long STRETCH_NANOS = 1_000_000;
+    /** A cut that waits for the core waits no longer than this. */
+    private static final long STRETCH_NANOS = 1_000_000;
 
     private final FileOutputStream file;
     private long pieceBeganNanos = System.nanoTime();
     private long unsyncedBytes;
- private boolean isLarge;
+    private boolean isLarge;
 
     public PacedOutput(Path path) throws IOException {
         this.file = new FileOutputStream(path.toFile());

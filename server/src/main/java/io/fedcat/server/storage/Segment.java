@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int READ_AHEAD_BYTES = 64 << 10;
- private static final int LARGE_BYTES = 4 << 10;
+    private static final int LARGE_BYTES = 4 << 10;
     private static final Pattern NAME = Pattern.compile("\\d{19}\\.log");
 
     private final Path path;
@@ -109,7 +109,9 @@ final class Segment {
                 .sum());
         long index = nextIndex();
         for (byte[] record : records) {
-            batch.putInt(record.length).putInt(checksum(index++, record, record.length)).put(record);
+            batch.putInt(record.length)
+                    .putInt(checksum(index++, record, record.length))
+                    .put(record);
         }
         synchronized (this) {
             file.seek(bytes());
