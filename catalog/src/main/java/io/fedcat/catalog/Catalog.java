@@ -93,12 +93,12 @@ public final class Catalog implements CatalogView {
     }
 
     /**
-     * Makes it quicker to apply these commands next, on this thread. It changes nothing.
+     * Called before each of these commands is applied, it makes that quicker. It changes nothing.
      *
      * @return a number without meaning. The caller must keep it somewhere, or the compiler may drop the work.
      */
-    public long prefetch(List<Command> commands) {
-        return Prefetch.of(state, commands);
+    public long prefetch(List<Command> commands, int next) {
+        return Prefetch.before(next, commands, state);
     }
 
     private static Step decideOnce(State now, Command.Submit submit, Rights rights) {

@@ -19,10 +19,17 @@ import java.util.List;
  * a dozen at once if none depends on another, so each loop here takes one short step for all the commits.
  */
 final class Prefetch {
+    /** What more would read has left the nearest caches again by its turn. */
+    private static final int AT_ONCE = 24;
+
     private Prefetch() {}
 
     /** @return a number without meaning, which depends on all that was read, so that the compiler keeps the reading */
-    static long of(State state, List<Command> commands) {
+    static long before(int next, List<Command> commands, State state) {
+        return next % AT_ONCE == 0 ? of(state, commands.subList(next, Math.min(commands.size(), next + AT_ONCE))) : 0;
+    }
+
+    private static long of(State state, List<Command> commands) {
         if (commands.size() < 2) {
             return 0;
         }

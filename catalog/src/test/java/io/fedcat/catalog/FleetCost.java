@@ -123,10 +123,10 @@ final class FleetCost {
                     .catalog();
             catalog = catalog.withHistoryArchived(catalog.version(), HistoryArchive.NONE);
         }
-        prefetched += catalog.prefetch(entry);
         Receipt last = null;
-        for (Command command : entry) {
-            Step step = catalog.apply(command);
+        for (int i = 0; i < entry.size(); i++) {
+            prefetched += catalog.prefetch(entry, i);
+            Step step = catalog.apply(entry.get(i));
             last = ((Answer.Decided) requireNonNull(step.answer())).outcome().orThrow();
             catalog = step.catalog();
         }

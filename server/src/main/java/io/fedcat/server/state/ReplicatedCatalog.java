@@ -219,8 +219,9 @@ public final class ReplicatedCatalog {
         ChangeListener listener = changeListener;
         CatalogChanges changes = listener != null && listener.isListening() ? new CatalogChanges(next) : null;
         long hash = RunningHash.withEntry(applied.hash(), index, logged);
-        prefetched += next.prefetch(commands);
-        for (Command command : commands) {
+        for (int i = 0; i < commands.size(); i++) {
+            prefetched += next.prefetch(commands, i);
+            Command command = commands.get(i);
             Step step = next.apply(command);
             refusals.note(command, step);
             if (changes != null) {
