@@ -24,18 +24,21 @@ public final class WriteQueue<T> {
 
     private static final int MAX_BYTES_IN_ENTRY = 256 << 10;
 
-    /** Beyond this, a longer wait would only outlast the clients' patience. */
-    private static final int ROOM = 32 << 20;
+    private static final long LEAST_ROOM = 32 << 20;
 
-    /** Beyond the room, for requests that were refused before. The largest fits. */
-    private static final int RESERVE = ROOM / 2;
+    /** Beyond this, a longer wait would only outlast the clients' patience. */
+    private static final long MOST_ROOM = 192 << 20;
+
+    /** A large catalog has more writers, whose windows should all fit. A refusal costs as much as a commit, and saves nothing. */
+    private static final int SHARE_OF_HEAP = 128;
+
 
     /** A small request takes more memory and time than its bytes say. */
     private static final int BYTES_PER_REQUEST = 2048;
 
     private record Waiting<T>(T request, long bytes) {
         long size() {
-            return Math.min(bytes + BYTES_PER_REQUEST, ROOM / 4);
+            return Math.min(bytes + BYTES_PER_REQUEST, LEAST_ROOM / 4);
         }
     }
 
@@ -56,11 +59,16 @@ public final class WriteQueue<T> {
         }
     }
 
+    private final long room;
     private final Line upkeep = new Line(null);
     private final Map<TableName, Line> lines = new HashMap<>();
     private final Queue<Line> turns = new ArrayDeque<>();
     private long tablesSize;
     private int count;
+
+    public WriteQueue(long heapBytes) {
+        room = Math.max(LEAST_ROOM, Math.min(MOST_ROOM, heapBytes / SHARE_OF_HEAP));
+    }
 
     /** The table in whose line a request waits; null for upkeep. */
     public static @Nullable TableName lineOf(Request<?> request) {
@@ -83,9 +91,9 @@ public final class WriteQueue<T> {
     public boolean offer(@Nullable TableName table, T request, long bytes, double seniority) {
         Waiting<T> arrival = new Waiting<>(request, bytes);
         Line line = table == null ? upkeep : lines.getOrDefault(table, new Line(table));
-        // Only a line's first request may use the reserve, or a few flooded tables would take it.
-        double needed = arrival.size() + (line.size == 0 ? -seniority * RESERVE : (1 - seniority / 2) * line.size);
-        if (needed > ROOM - (table == null ? upkeep.size : tablesSize)) {
+        // Only a line's first request may go beyond the room, or a few flooded tables would take that reserve.
+        double needed = arrival.size() + (line.size == 0 ? -seniority * room / 2 : (1 - seniority / 2) * line.size);
+        if (needed > room - (table == null ? upkeep.size : tablesSize)) {
             return false;
         }
         if (table != null) {

@@ -20,7 +20,7 @@ class WriteQueueTest {
     private static final TableName BUSY = TableName.parse("a.busy");
     private static final TableName QUIET = TableName.parse("a.quiet");
 
-    private final WriteQueue<String> backlog = new WriteQueue<>();
+    private final WriteQueue<String> backlog = new WriteQueue<>(1L << 30);
 
     @Test
     void aFloodedTableLeavesRoomAndTheNextEntryToAnother() {
