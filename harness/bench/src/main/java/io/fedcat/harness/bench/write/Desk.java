@@ -56,7 +56,7 @@ final class Desk {
 
     private final AtomicInteger requestsUnderWay = new AtomicInteger();
     private final CheckedClient client;
-    private final ScheduledExecutorService loop = Session.currentLoop();
+    private final Agenda agenda = Agenda.ofThisThread();
     private Timeline timeline = new Timeline(0, -Timeline.NEVER, Timeline.NEVER);
 
     /** It must be made on the session's thread. */
@@ -90,7 +90,7 @@ final class Desk {
                     step.run();
                 }
             };
-            loop.schedule(() -> execute(unlessOver), time - timeline.now(), NANOSECONDS);
+            agenda.after(time - timeline.now(), () -> execute(unlessOver));
         }
     }
 

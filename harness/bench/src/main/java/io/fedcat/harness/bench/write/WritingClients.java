@@ -21,6 +21,9 @@ final class WritingClients {
     /** A client has at most 256 movers' requests under way, which is too few to find a commit rate. */
     private static final int CLIENTS_PER_THREAD = 4;
 
+    /** A group that has more in a second gets up to twice its threads. */
+    private static final int COMMITS_PER_THREAD = 14_000;
+
     /** Further groups share the threads of these. */
     private static final int MAX_GROUPS_APART = 16;
 
@@ -37,7 +40,11 @@ final class WritingClients {
         for (List<TablePlan> group : tables.stream()
                 .collect(groupingBy(table -> table.groupNumber() % MAX_GROUPS_APART))
                 .values()) {
-            Target target = connect.apply(Math.min(threadsForGroup, group.size()));
+            double commitsPerS = group.stream()
+                    .mapToDouble(table -> table.group().commitsPerS() / table.group().count())
+                    .sum();
+            int threads = (int) Math.max(threadsForGroup, Math.min(2.0 * threadsForGroup, commitsPerS / COMMITS_PER_THREAD));
+            Target target = connect.apply(Math.min(threads, group.size()));
             List<Client> clients = Stream.generate(() -> new Client(target.open(), new CheckedClient(checker)))
                     .limit(Math.min(threadsForGroup * CLIENTS_PER_THREAD, group.size()))
                     .toList();
