@@ -32,7 +32,6 @@ public final class WriteQueue<T> {
     /** A large catalog has more writers, whose windows should all fit. A refusal costs as much as a commit, and saves nothing. */
     private static final int SHARE_OF_HEAP = 128;
 
-
     /** A small request takes more memory and time than its bytes say. */
     private static final int BYTES_PER_REQUEST = 2048;
 

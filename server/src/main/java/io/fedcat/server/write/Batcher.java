@@ -67,7 +67,8 @@ final class Batcher {
     private final ObjLongConsumer<Request<?>> onQueued;
     private final LongSupplier syncMs;
     private final LongUnaryOperator gapNanos;
-    private final WriteQueue<Awaited> queue = new WriteQueue<>(Runtime.getRuntime().maxMemory());
+    private final WriteQueue<Awaited> queue =
+            new WriteQueue<>(Runtime.getRuntime().maxMemory());
 
     /**
      * The requests in the queue or under way. A retry shares the place of its earlier attempt, so that retries cannot fill the

@@ -1,7 +1,5 @@
 package io.fedcat.harness.bench.write;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.fedcat.harness.bench.check.CheckedClient;
 import io.fedcat.harness.bench.check.SimulatedStores;
 import io.fedcat.harness.bench.check.TableRecord;
@@ -27,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 

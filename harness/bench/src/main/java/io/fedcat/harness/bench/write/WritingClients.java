@@ -41,9 +41,11 @@ final class WritingClients {
                 .collect(groupingBy(table -> table.groupNumber() % MAX_GROUPS_APART))
                 .values()) {
             double commitsPerS = group.stream()
-                    .mapToDouble(table -> table.group().commitsPerS() / table.group().count())
+                    .mapToDouble(
+                            table -> table.group().commitsPerS() / table.group().count())
                     .sum();
-            int threads = (int) Math.max(threadsForGroup, Math.min(2.0 * threadsForGroup, commitsPerS / COMMITS_PER_THREAD));
+            int threads =
+                    (int) Math.max(threadsForGroup, Math.min(2.0 * threadsForGroup, commitsPerS / COMMITS_PER_THREAD));
             Target target = connect.apply(Math.min(threads, group.size()));
             List<Client> clients = Stream.generate(() -> new Client(target.open(), new CheckedClient(checker)))
                     .limit(Math.min(threadsForGroup * CLIENTS_PER_THREAD, group.size()))
