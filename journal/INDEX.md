@@ -56,6 +56,7 @@
 | [The library's timers defer to the failure detector](decisions/election-timeouts.md) | 2027-01-08 | in use |  |
 | [Types are a sealed tree, and columns are scalar](decisions/type-tree.md) | 2027-01-08 | in use |  |
 | [What a cold cut costs](decisions/what-a-cold-cut-costs.md) | 2027-01-08 | in use |  |
+| [Why a million writers stalled](decisions/a-million-writers.md) | 2027-01-08 | in use |  |
 
 ## Decisions: changing rows
 
@@ -178,6 +179,7 @@
 | [The Fleet on many machines](runs/the-fleet-on-many-machines.md) | 2027-01-08 | past |  |
 | [The catalog at 147daedd, against 3e28f9b0](runs/the-catalog-at-147daedd.md) | 2027-01-08 | past |  |
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
+| [Where a restart's time goes](runs/where-a-restart-goes.md) | 2027-01-08 | open |  |
 | [Why a lost leader stops a saturated catalog](runs/why-a-lost-leader-stops-a-saturated-catalog.md) | 2027-01-08 | open |  |
 
 ## Runs: queries

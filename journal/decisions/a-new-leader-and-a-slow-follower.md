@@ -42,3 +42,7 @@ It never waits longer than 10 ms between entries, which leaves 25,000 commits a 
 ## Tests
 
 `SuccessionTest` plays six stories with three voters and with five. `RandomWalksTest` judges every read through the new rule, with old disks and changing voters.
+Removing the bound, the forerunners' round or the check of the term each fails a story, the first two with a stale read.
+
+On real nodes with the Estate's writers and 10,000 cuts a second, the leader was killed while a restarted follower was still replaying. In that one run **cuts stopped for 238 ms** and none failed,
+while commits waited 3.3 s for the follower, as cuts used to. The laggard won the first election, and was relieved after 70 ms. The gain of `Backlogs` was not measured alone.
