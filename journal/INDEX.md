@@ -65,6 +65,7 @@
 | [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
 | [A keyed table's publisher resolves its records](decisions/keyed-tables.md) | 2027-01-08 | in use |  |
 | [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
+| [Keyed tables in stock Trino, against Flink's upserts](decisions/keyed-tables-in-trino.md) | 2027-01-08 | in use |  |
 
 ## Decisions: queries
 
@@ -140,6 +141,7 @@
 | [Testing the gate](decisions/testing-the-gate.md) | 2027-01-04 | decided |  |
 | [Testing the promises on real processes](decisions/acceptance-tests.md) | 2027-01-04 | decided |  |
 | [The differential test](decisions/the-differential-test.md) | 2027-01-05 | decided |  |
+| [Torture compares edited and keyed tables with a dictionary](decisions/torturing-edits.md) | 2027-01-08 | in use |  |
 
 ## Decisions: workers
 

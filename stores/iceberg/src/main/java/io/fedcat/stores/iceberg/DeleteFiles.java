@@ -95,6 +95,6 @@ final class DeleteFiles {
             files.forEach(writer::add);
         }
         long rows = files.stream().mapToLong(DeleteFile::recordCount).sum();
-        return new ExportedManifest(writer.toManifestFile(), files.size(), rows, format);
+        return new ExportedManifest(writer.toManifestFile(), files.size(), rows, 0, format);
     }
 }

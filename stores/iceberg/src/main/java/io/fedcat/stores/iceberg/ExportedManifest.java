@@ -24,9 +24,10 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param files how many live files the manifest has
  * @param rows how many rows those files have
+ * @param bytes the size of those files, if they are data files
  * @param format the oldest of Iceberg's formats that can list it
  */
-record ExportedManifest(ManifestFile manifest, int files, long rows, int format) {
+record ExportedManifest(ManifestFile manifest, int files, long rows, long bytes, int format) {
     /** The fields of a manifest list in format 2. Format 3 adds only the ids of rows, which may be left out. */
     private static final org.apache.avro.Schema ENTRY = AvroSchemaUtil.convert(
             new Schema(Stream.concat(
@@ -49,8 +50,8 @@ record ExportedManifest(ManifestFile manifest, int files, long rows, int format)
                     .toList()),
             "manifest_file");
 
-    ExportedManifest(ManifestFile manifest, int files, long rows) {
-        this(manifest, files, rows, NextSnapshot.FORMAT_VERSION);
+    ExportedManifest(ManifestFile manifest, int files, long rows, long bytes) {
+        this(manifest, files, rows, bytes, NextSnapshot.FORMAT_VERSION);
     }
 
     /** Writes a manifest list. Iceberg's own writer is not public, and its commits would read and merge the manifests. */

@@ -46,6 +46,15 @@ final class ExportedMetadata {
     /** An engine's own error says only that it could not decompress a page, so this property says why. */
     private static final String MISFIT_PROPERTY = "fedcat.misfit";
 
+    /**
+     * With it, engines scan a file of many narrow rows on several threads. It is off because neither that gain nor its cost to other
+     * queries has been timed on quiet cores. Turn it on if scans of a table under 4 GB leave cores idle. See journal/decisions/keyed-tables-in-trino.md.
+     */
+    private static final boolean SMALL_SPLITS = Boolean.getBoolean("fedcat.front.small-splits");
+
+    private static final int SPLITS = 32;
+    private static final long SMALLEST_SPLIT = 4 << 20;
+
     private ExportedMetadata() {}
 
     /**
@@ -56,13 +65,18 @@ final class ExportedMetadata {
             SnapshotContents contents, Dialect dialect, List<ExportedManifest> manifests, String list, String file) {
         Table table = contents.table();
         SnapshotContents.Base base = contents.base();
+        Map<String, String> properties = properties(table, dialect, contents.misread(), base.misfits());
+        if (SMALL_SPLITS) {
+            properties.putAll(splitting(
+                    manifests.stream().mapToLong(ExportedManifest::bytes).sum()));
+        }
         return metadata(
                 ExportedManifest.formatVersion(manifests),
                 base.store(),
                 table,
                 base.schema(),
                 snapshot(table, list, manifests),
-                properties(table, dialect, contents.misread(), base.misfits()),
+                properties,
                 file);
     }
 
@@ -75,6 +89,22 @@ final class ExportedMetadata {
         ((ObjectNode) json.get("properties")).remove(TRINO_OPTION);
         return TableMetadataParser.fromJson(
                 exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
+    }
+
+    /**
+     * Engines give one thread 128 MB of a file, which may be 30 million narrow rows. So a smaller table asks for smaller splits. As many small
+     * files as usual still share a task.
+     */
+    private static Map<String, String> splitting(long tableBytes) {
+        long bytes = Math.max(SMALLEST_SPLIT, tableBytes / SPLITS);
+        long filesPerTask = TableProperties.SPLIT_SIZE_DEFAULT / TableProperties.SPLIT_OPEN_FILE_COST_DEFAULT;
+        return bytes >= TableProperties.SPLIT_SIZE_DEFAULT || tableBytes <= SMALLEST_SPLIT
+                ? Map.of()
+                : Map.of(
+                        TableProperties.SPLIT_SIZE,
+                        Long.toString(bytes),
+                        TableProperties.SPLIT_OPEN_FILE_COST,
+                        Long.toString(bytes / filesPerTask));
     }
 
     private static Map<String, String> properties(

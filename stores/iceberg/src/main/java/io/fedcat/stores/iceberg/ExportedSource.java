@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -41,6 +40,8 @@ final class ExportedSource {
      */
     record Export(
             List<ExportedManifest> manifests, List<ServedManifest> served, List<MisreadValueFinder.Misread> misread) {}
+
+    private record Size(long rows, long bytes) {}
 
     /** All that decides what is listed for a manifest. */
     private record Serving(List<FileField> fields, Map<Integer, Integer> newIds) {}
@@ -238,10 +239,11 @@ final class ExportedSource {
         Checked known = checked.get(path);
         if (known == null) {
             Listing listing = find.get();
-            List<Long> counts = listing.bareFiles(DataFile::recordCount);
-            long rows = counts.stream().mapToLong(Long::longValue).sum();
+            List<Size> sizes = listing.bareFiles(file -> new Size(file.recordCount(), file.fileSizeInBytes()));
+            long rows = sizes.stream().mapToLong(Size::rows).sum();
+            long bytes = sizes.stream().mapToLong(Size::bytes).sum();
             known = new Checked(
-                    listing, new ExportedManifest(listing.manifest(), counts.size(), rows), listing.schema());
+                    listing, new ExportedManifest(listing.manifest(), sizes.size(), rows, bytes), listing.schema());
             checked.put(path, known);
         }
         return known;

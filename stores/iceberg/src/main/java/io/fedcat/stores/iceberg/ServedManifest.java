@@ -37,8 +37,7 @@ import org.apache.iceberg.PartitionSpec;
  */
 record ServedManifest(
         Listing listing,
-        int files,
-        long rows,
+        ExportedManifest entry,
         List<FileField> fields,
         SortedMap<String, Copy> copies,
         SortedMap<String, Set<Integer>> unbounded,
@@ -63,14 +62,8 @@ record ServedManifest(
         }
         return copies.isEmpty() && (fields.isEmpty() || !hasMisreadBounds(listing, fields))
                 ? Optional.empty()
-                : Optional.of(new ServedManifest(
-                        listing,
-                        entry.files(),
-                        entry.rows(),
-                        fields,
-                        new TreeMap<>(copies),
-                        new TreeMap<>(),
-                        Map.of()));
+                : Optional.of(
+                        new ServedManifest(listing, entry, fields, new TreeMap<>(copies), new TreeMap<>(), Map.of()));
     }
 
     /**
@@ -110,13 +103,7 @@ record ServedManifest(
             }
         });
         return new ServedManifest(
-                listing,
-                entry.files(),
-                entry.rows(),
-                io.fields(),
-                new TreeMap<>(copies),
-                new TreeMap<>(unbounded),
-                spellings);
+                listing, entry, io.fields(), new TreeMap<>(copies), new TreeMap<>(unbounded), spellings);
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {
@@ -138,7 +125,11 @@ record ServedManifest(
     }
 
     ExportedManifest at(Stored stored) {
-        return new ExportedManifest(new LooseManifest(stored.path(), stored.bytes(), rows), files, rows);
+        return new ExportedManifest(
+                new LooseManifest(stored.path(), stored.bytes(), entry.rows()),
+                entry.files(),
+                entry.rows(),
+                entry.bytes());
     }
 
     /** Spark would skip such a row under {@code d > 1e9}. */

@@ -137,7 +137,8 @@ final class SnapshotWriter {
             cached.forEach(each -> manifest.add(describe(each, fields)));
         }
         long rows = cached.stream().mapToLong(CachedFile::rows).sum();
-        return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows);
+        long bytes = cached.stream().mapToLong(CachedFile::bytes).sum();
+        return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows, bytes);
     }
 
     /** The size must be exact. An engine that is told too small a size skips the rest of the file without an error. */

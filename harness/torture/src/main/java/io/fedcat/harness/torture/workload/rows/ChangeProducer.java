@@ -35,11 +35,10 @@ public final class ChangeProducer {
     }
 
     public void append(Random random) {
-        int count = 1 + random.nextInt(MAX_RECORDS);
-        // Half of the replays are of recent records, which may tie with a statement.
-        int back = table.keyed() && Dice.oneIn(2, random)
-                ? random.nextInt(1 + (random.nextBoolean() ? stream.size() : Math.min(stream.size(), KEYS)))
-                : 0;
+        // As a connector does after a crash. Many of those records tie with a statement.
+        boolean restarts = table.keyed() && stream.size() >= KEYS && Dice.oneIn(40, random);
+        int count = restarts ? KEYS : 1 + random.nextInt(MAX_RECORDS);
+        int back = restarts ? KEYS : table.keyed() && Dice.oneIn(2, random) ? random.nextInt(1 + stream.size()) : 0;
         int first = stream.size() - back;
         while (stream.size() < first + count) {
             long id = table.keyed() ? random.nextInt(1 + random.nextInt(KEYS)) : stream.size();
