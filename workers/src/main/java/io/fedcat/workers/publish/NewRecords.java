@@ -13,6 +13,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,16 +40,19 @@ record NewRecords(
 
     static final int MOST_FETCHES = 8;
 
+    /** Two rounds of a backlog are in the heap at once. */
+    private static final long BYTES_PER_ROUND = 96 << 20;
+
+    private static final long LEAST_PER_FETCH = 2 * BatchMemory.BATCH_BYTES;
+
     /** Columns take more room than Avro does. */
     static final int MOST_GROWTH = 4;
 
     static NewRecords of(
             LogStore store, Table table, Block block, int fetches, Executor threads, Decoding.@Nullable Screen screen) {
         List<Integer> lanes = block.lanes().boxed().toList();
-        List<List<Integer>> groups = Slices.of(lanes, lane -> 1, (lanes.size() - 1) / fetches + 1);
-        List<BatchMemory> memory = groups.stream()
-                .map(group -> BatchMemory.takeShare(BYTES_PER_FETCH))
-                .toList();
+        List<BatchMemory> memory = sharesFor(Math.min(fetches, lanes.size()));
+        List<List<Integer>> groups = Slices.of(lanes, lane -> 1, (lanes.size() - 1) / memory.size() + 1);
         try {
             List<CompletableFuture<NewRecords>> started = IntStream.range(0, groups.size())
                     .mapToObj(i -> CompletableFuture.supplyAsync(
@@ -83,6 +87,21 @@ record NewRecords(
     @Override
     public void close() {
         memory.forEach(BatchMemory::close);
+    }
+
+    /**
+     * Where memory is short there are fewer fetches, and not smaller ones. A lane whose next batch did not fit would have all its backlog
+     * published at once, without segments.
+     */
+    private static List<BatchMemory> sharesFor(int fetches) {
+        List<BatchMemory> shares = new ArrayList<>();
+        for (boolean isShort = false; !isShort && shares.size() < fetches; ) {
+            BatchMemory share = BatchMemory.takeShare(Math.min(BYTES_PER_FETCH, BYTES_PER_ROUND / fetches));
+            isShort = share.bytes() < LEAST_PER_FETCH;
+            share.resize(Math.max(share.bytes(), LEAST_PER_FETCH));
+            shares.add(share);
+        }
+        return shares;
     }
 
     private static NewRecords of(

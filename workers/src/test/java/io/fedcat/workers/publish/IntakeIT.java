@@ -9,6 +9,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.workers.fixture.OnOneTable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,20 @@ class IntakeIT extends OnOneTable {
             try (NewRecords next = intake.next(table, null)) {
                 assertThat(next.decoded().get(0).batches().get(0).columns())
                         .hasSameSizeAs(table.schema().columns());
+            }
+        }
+    }
+
+    @Test
+    void aRoundIsDecodedAlthoughOthersHoldAllTheMemory() {
+        append(0, 17_000);
+        try (BatchMemory others = BatchMemory.takeShare();
+                Intake intake = new Intake(shipments.stores(), ALL_LANES)) {
+            others.resize(Runtime.getRuntime().maxMemory());
+            try (NewRecords records = intake.next(shipments.table(), null)) {
+                assertThat(records.decoded())
+                        .singleElement()
+                        .matches(rows -> rows.range().length() == 17_000);
             }
         }
     }

@@ -10,12 +10,15 @@ import io.fedcat.stores.kafka.BrokerConnections.Leader;
 import io.fedcat.stores.kafka.BrokerConnections.Wanted;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -36,6 +39,8 @@ final class TailFetch {
 
     private final Topic topic;
     private final TopicChecks checks;
+    private final AtomicLong turn = new AtomicLong();
+    private final Map<Integer, Long> lastTurns = new ConcurrentHashMap<>();
     private volatile @Nullable Known known;
 
     /**
@@ -135,8 +140,9 @@ final class TailFetch {
     }
 
     private void fetch(Node node, List<Lane> lanes, long mostBytes, Tail tail) {
-        // A broker fills its reply in this order, so no lane must always come last.
-        Collections.shuffle(lanes);
+        // A broker fills its reply in this order, so the lanes of a backlog take turns.
+        Map<Integer, Long> turns = Map.copyOf(lastTurns);
+        lanes.sort(Comparator.comparing(lane -> turns.getOrDefault(lane.shown().lane(), 0L)));
         long eachAtMost = mostBytes / Math.min(4, lanes.size());
         List<Wanted> wanted = lanes.stream()
                 .map(lane ->
@@ -161,17 +167,25 @@ final class TailFetch {
                 sound.put(lane, fetched);
             }
         }
-        boolean wasFull =
-                replies.values().stream().mapToLong(FetchResponse::recordsSize).sum() > mostBytes / 2
-                        || room.left() < mostBytes / 2;
-        if (!wasFull) {
-            goOnInNextFiles(node, sound, mostBytes / 2, room);
+        boolean wasFull = sizeOf(replies) > mostBytes / 2 || room.left() < mostBytes / 2;
+        // A lane that begins at a file's end would otherwise wait for as long as others fill the replies.
+        Map<Lane, FetchedLane> goingOn = new HashMap<>(sound);
+        if (wasFull) {
+            goingOn.entrySet()
+                    .removeIf(lane -> !hasOnlyPublishedBatches(
+                            Objects.requireNonNull(
+                                    replies.get(lane.getKey().shown().lane())),
+                            lane.getKey()));
         }
+        long more = mostBytes / 2;
+        FetchedLane.Room moreRoom = new FetchedLane.Room(more);
+        wasFull |= goOnInNextFiles(node, goingOn, more, moreRoom) > more / 2 || moreRoom.left() < more / 2;
         List<Integer> stuck = new ArrayList<>();
         sound.forEach((lane, fetched) -> {
             LaneRange range = lane.reachedBy(fetched);
             if (range.length() > 0) {
                 tail.grown().put(range, fetched);
+                lastTurns.put(range.lane(), turn.incrementAndGet());
             } else {
                 stuck.add(range.lane());
             }
@@ -182,8 +196,8 @@ final class TailFetch {
         }
     }
 
-    /** A reply ends with one of the broker's files, and a busy topic has a lane at such an end in most rounds. */
-    private void goOnInNextFiles(Node node, Map<Lane, FetchedLane> lanes, long mostBytes, FetchedLane.Room room) {
+    /** A reply ends with one of the broker's files, and a busy topic has a lane at such an end in most rounds. It gives the bytes fetched. */
+    private long goOnInNextFiles(Node node, Map<Lane, FetchedLane> lanes, long mostBytes, FetchedLane.Room room) {
         Map<Leader, Long> lastOffsets = new HashMap<>();
         lanes.forEach((lane, fetched) -> {
             if (fetched.end() < lane.end() && isAnchored(lane.reachedBy(fetched))) {
@@ -191,10 +205,10 @@ final class TailFetch {
             }
         });
         if (lastOffsets.isEmpty()) {
-            return;
+            return 0;
         }
         List<Wanted> wanted = lastOffsets.entrySet().stream()
-                .map(last -> new Wanted(last.getKey(), last.getValue() + 1, mostBytes))
+                .map(last -> new Wanted(last.getKey(), last.getValue() + 1, mostBytes / 2))
                 .toList();
         Map<Integer, PartitionData> replies =
                 topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
@@ -209,6 +223,20 @@ final class TailFetch {
                 fetched.add(reply, Long.MAX_VALUE, room);
             }
         });
+        return sizeOf(replies);
+    }
+
+    private static long sizeOf(Map<Integer, PartitionData> replies) {
+        return replies.values().stream().mapToLong(FetchResponse::recordsSize).sum();
+    }
+
+    private static boolean hasOnlyPublishedBatches(PartitionData reply, Lane lane) {
+        Iterator<? extends RecordBatch> batches =
+                FetchResponse.recordsOrFail(reply).batches().iterator();
+        RecordBatch first = batches.hasNext() ? batches.next() : null;
+        return first != null
+                && first.nextOffset() <= lane.shown().to()
+                && first.sizeInBytes() == FetchResponse.recordsSize(reply);
     }
 
     private static boolean isAnchored(LaneRange range) {

@@ -539,6 +539,13 @@ class KafkaLongIT extends LogStoreContract {
             assertThat(published.end().get(0)).isEqualTo(end);
             assertThat(files.check(published).revision()).isEqualTo(published.revision());
         }
+
+        files.append(0, List.of(new byte[400_000]));
+        files.append(1, Collections.nCopies(2, new byte[500_000]));
+        assertThat(files.tail(published, List.of(0, 1), 2 << 20).grown())
+                .as("beside a lane that fills the reply")
+                .extracting(LaneRange::to)
+                .containsExactly(7L, 2L);
     }
 
     @Test
