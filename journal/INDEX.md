@@ -175,6 +175,7 @@
 | [Which optimizations earn their place](runs/earning-their-place.md) | 2027-01-05 | past |  |
 | [A million tables: the state machine's runs](runs/a-million-tables.md) | 2027-01-08 | past |  |
 | [An upgrade under Tidewater's load](runs/an-upgrade-under-tidewater.md) | 2027-01-08 | past |  |
+| [Chores at a million tables](runs/chores-at-a-million-tables.md) | 2027-01-08 | open |  |
 | [Runs of torture and of the promise checker, up to 3e28f9b0](runs/torture-and-promise-checks.md) | 2027-01-08 | past |  |
 | [Speed at 7ca8048](runs/speed-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Targets and weaknesses at 3e28f9b0](runs/targets-at-3e28f9b0.md) | 2027-01-08 | past |  |
