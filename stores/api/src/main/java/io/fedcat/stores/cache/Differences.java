@@ -58,18 +58,27 @@ final class Differences {
     List<Use> uncorrected(List<Use> uses, Positions patched) {
         return uses.stream()
                 .filter(use -> !use.sieve().isPatch())
-                .map(use -> uncorrected(use, patched))
+                .map(use -> isUntouched(use) ? use : uncorrected(use, patched))
                 .sorted(Comparator.comparingLong((Use use) -> -use.chunk().positions())
                         .thenComparingLong(use -> use.sieve().holes().size()))
                 .toList();
     }
 
+    /** Nearly all of a large store's thousands of files are. */
+    private boolean isUntouched(Use use) {
+        for (LaneRange range : use.ranges()) {
+            Optional<Positions> positions = since(range);
+            if (positions.isEmpty() || positions.get().in(range).length > 0) {
+                return false;
+            }
+        }
+        return use.sieve().isAll();
+    }
+
     private Use uncorrected(Use use, Positions patched) {
         List<LaneRange> known = known(use);
         Positions stale = use.sieve().holes().plus(correctedIn(known));
-        if (stale.isEmpty()) {
-            return new Use(use.chunk(), known);
-        }
+        
         Positions unpatched = stale.minus(patched);
         List<LaneRange> ranges = known.stream()
                 .flatMap(range -> without(range, unpatched).stream())
