@@ -78,7 +78,7 @@ final class Differences {
     private Use uncorrected(Use use, Positions patched) {
         List<LaneRange> known = known(use);
         Positions stale = use.sieve().holes().plus(correctedIn(known));
-        
+
         Positions unpatched = stale.minus(patched);
         List<LaneRange> ranges = known.stream()
                 .flatMap(range -> without(range, unpatched).stream())

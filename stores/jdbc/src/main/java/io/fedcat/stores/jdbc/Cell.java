@@ -23,6 +23,7 @@ final class Cell {
     private static final byte[] NONE = new byte[0];
 
     private final Kind kind;
+    private final InstantText instant = new InstantText();
     private boolean isNull;
     private long bits;
     private byte[] data = NONE;
@@ -48,6 +49,10 @@ final class Cell {
             data = bytes.data();
             offset = bytes.offset(row);
             length = bytes.length(row);
+        } else if (type == ColumnType.Kind.TIMESTAMPTZ) {
+            length = instant.write(((NumberColumn) column).bits(row));
+            data = instant.bytes();
+            offset = 0;
         } else {
             data = Values.text(Objects.requireNonNull(column.get(row))).getBytes(UTF_8);
             offset = 0;
