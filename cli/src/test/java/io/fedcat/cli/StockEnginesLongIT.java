@@ -27,6 +27,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.KeyedOrders;
+import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.Worker;
@@ -59,6 +60,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -323,6 +325,12 @@ class StockEnginesLongIT {
                 .apply(LongStream.range(0, 12)
                         .mapToObj(file -> Correction.update(Map.of("id", 3001 * file), Map.of("kg", 101L)))
                         .toList());
+        // The front's own snapshots lose their deletes once no correction has come for a while.
+        assertThat(new SnapshotExporter(stores).export(client.cut(name).join().table()))
+                .extracting(
+                        TableMetadata::formatVersion,
+                        first -> first.currentSnapshot().summary().get("total-delete-files"))
+                .containsExactly(2, "8");
         onAll(engine -> {
             assertThat(numbers(engine.run("SELECT count(*), sum(kg) FROM fedcat.port.corrected")))
                     .as("%s", engine)
@@ -331,8 +339,6 @@ class StockEnginesLongIT {
                     .as("%s", engine)
                     .isEqualTo("36000");
         });
-        assertThat(engines.get(0).run("SELECT count(*), min(file_format) FROM fedcat.port.corrected.delete_files"))
-                .isEqualTo("8,PARQUET");
     }
 
     /** The front gives such a column a page that cannot be decoded, which no engine may take for nulls. */
