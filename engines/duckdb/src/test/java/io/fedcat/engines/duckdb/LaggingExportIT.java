@@ -139,6 +139,8 @@ class LaggingExportIT {
         check(table);
 
         table.move(LOG, to);
+        // It hides the manifest that would tell where the rows went.
+        table.foldAndCompact();
 
         assertThat(check(table)).isNotEmpty();
     }
