@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -11,10 +12,20 @@ import java.util.zip.CRC32C;
  * content has a checksum of its own. They are a few of each ten thousand, so every query can afford to check them.
  */
 public record Seal(long fileBytes, List<Stretch> stretches) {
-    public record Stretch(long start, int length, int crc32c) {}
+    /** @param field the id of the column to which it belongs, or a negative number */
+    public record Stretch(int field, long start, int length, int crc32c) {}
 
     public Seal {
         stretches = List.copyOf(stretches);
+    }
+
+    /** For an engine that will not read these fields. */
+    public Seal without(Set<Integer> fields) {
+        return new Seal(
+                fileBytes,
+                stretches.stream()
+                        .filter(stretch -> !fields.contains(stretch.field()))
+                        .toList());
     }
 
     /** @param buffer of any size */

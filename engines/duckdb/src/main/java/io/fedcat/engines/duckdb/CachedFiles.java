@@ -4,6 +4,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
@@ -68,6 +69,12 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
         Set<String> live =
                 cover.pieces().stream().map(piece -> piece.file().path()).collect(Collectors.toSet());
         LocalCopyCache.ifInUse().ifPresent(copies -> copies.forget(table.id(), VARIANT, path -> !live.contains(path)));
+    }
+
+    static boolean hasCopy(Table table, CachedFile file) {
+        return LocalCopyCache.ifInUse()
+                .filter(copies -> copies.hasFilled(table.id(), VARIANT, file.bytes(), file.path()))
+                .isPresent();
     }
 
     List<LocalFile> whole() {

@@ -29,15 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final System.Logger LOG = System.getLogger(Follower.class.getName());
     private static final Duration INTEREST = Duration.ofMinutes(1);
-    /** A server has several runners, and most are used only now and then. */
+    /** After this long without a query, it looks only now and then. */
     private static final Duration HURRY = Duration.ofSeconds(5);
 
-    private static final long LEAST_PAUSE_MS = 40;
+    private static final long LEAST_PAUSE_MS = 8;
     private static final long MOST_PAUSE_MS = 1000;
     private static final int MAX_FILES = 16_384;
 
     /** A hand-off's files take long, and the newest rows must not wait behind them. */
-    private static final int MAX_ROUNDS_AT_ONCE = 4;
+    private static final int MAX_ROUNDS_AT_ONCE = 8;
 
     private record Listing(Source source, Set<String> paths) {}
 
@@ -53,6 +53,7 @@ final class Follower {
 
     private final Queue<CompletableFuture<?>> fetching = new ConcurrentLinkedQueue<>();
     private @Nullable Set<String> cached;
+    private CompletableFuture<?> keeping = CompletableFuture.completedFuture(true);
     private long changedAt = -1;
 
     Follower(Stores stores, TableScan scan) {
@@ -133,7 +134,12 @@ final class Follower {
         if (!fresh.isEmpty()) {
             inBackground(atEnd -> CachedFiles.among(fresh, MAX_FILES, stores, scan, atEnd));
         }
-        new RecentRows(stores, scan.table(), cover).keep(scan);
+        if (keeping.isDone()) {
+            keeping = Threads.start(() -> {
+                new RecentRows(stores, scan.table(), cover).keep(scan);
+                return true;
+            });
+        }
     }
 
     private void fetchStored(TableScan scan, Source source) {

@@ -19,7 +19,7 @@ final class Instances {
     /** If more than this many tasks wait, callers do their own. */
     private static final int MAX_WAITING = 4;
 
-    private static final int MAX_IDLE = 6;
+    private static final int MAX_IDLE = 16;
 
     private static final ThreadPoolExecutor BACKGROUND = background();
     private static final AtomicBoolean HAS_USED_ONE_UP = new AtomicBoolean();
@@ -29,9 +29,10 @@ final class Instances {
 
     private Instances() {}
 
-    /** For work that opens no file. */
+    /** For short work that opens no file. Waking further threads would double its time. */
     static Instance any(SqlOptions options) {
-        return takeIdle(options, any -> true).orElseGet(() -> new Instance(options));
+        SqlOptions oneThread = new SqlOptions(1, options.memoryMib(), options.mostListedFiles());
+        return takeIdle(oneThread, any -> true).orElseGet(() -> new Instance(oneThread));
     }
 
     static Instance unconfined(SqlOptions options) {

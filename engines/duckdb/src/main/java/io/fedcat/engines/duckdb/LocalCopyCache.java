@@ -5,6 +5,7 @@ import io.fedcat.stores.Seal;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +67,7 @@ final class LocalCopyCache {
         private final SealedColumns sealed;
         private int users;
         private long usedAt;
+        private long listedAt = System.nanoTime();
 
         private Copy(Key key, Path path, @Nullable Entry entry) {
             this.key = key;
@@ -172,12 +174,22 @@ final class LocalCopyCache {
         }
     }
 
-    /** Deletes the copies of those files of a table that it no longer has. */
+    synchronized boolean hasFilled(long table, String variant, long fileBytes, String path) {
+        Copy copy = copies.get(new Key(table, variant, fileBytes, path));
+        return copy != null && !copy.sealed.isEmpty();
+    }
+
+    /** Deletes the copies of those files of a table that it has not had for a moment. */
     synchronized void forget(long table, String variant, Predicate<String> isReplaced) {
-        deleteIf(copy -> copy.key.table() == table
-                && copy.key.variant().equals(variant)
+        Predicate<Copy> isOfTable =
+                copy -> copy.key.table() == table && copy.key.variant().equals(variant);
+        long now = System.nanoTime();
+        copies.values().stream()
+                .filter(copy -> isOfTable.test(copy) && !isReplaced.test(copy.key.path()))
+                .forEach(copy -> copy.listedAt = now);
+        deleteIf(copy -> isOfTable.test(copy)
                 && copy.isUnusedFor(KEEP_REPLACED)
-                && isReplaced.test(copy.key.path()));
+                && now - copy.listedAt >= KEEP_REPLACED.toNanos());
     }
 
     /** Deletes what has long been unused. While the shared room is nearly full, it also gives up what it has beyond these bytes. */
@@ -245,11 +257,17 @@ final class LocalCopyCache {
     }
 
     private void delete(Copy copy) throws IOException {
-        Files.deleteIfExists(copy.path);
-        copies.remove(copy.key);
-        bytes -= copy.key.bytes();
-        if (copy.entry != null) {
-            copy.entry.shared().deleteIfUnwanted(copy.entry.path());
+        // Freeing a file waits for whatever of it is being written to the disk. That happens at its last close.
+        InputStream open = Files.exists(copy.path) ? Files.newInputStream(copy.path) : InputStream.nullInputStream();
+        try {
+            Files.deleteIfExists(copy.path);
+            copies.remove(copy.key);
+            bytes -= copy.key.bytes();
+            if (copy.entry != null) {
+                copy.entry.shared().deleteIfUnwanted(copy.entry.path());
+            }
+        } finally {
+            Threads.closeLater(open);
         }
     }
 

@@ -63,7 +63,9 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
     /** Names what a scan needs of each file of a source: its fields, and the footer, as read by a store that may read the file. */
     static Set<Object> partsFor(Stores stores, TableScan scan, Source source) {
         Set<Object> parts = new HashSet<>();
-        Projection.of(scan.table(), source, scan.columns()).fields().forEach(field -> parts.add(field.name()));
+        Projection.of(scan.table(), source, scan.columns())
+                .fields()
+                .forEach(field -> parts.add(Integer.valueOf(field.name())));
         parts.add(stores.files(scan.table(), source));
         return parts;
     }

@@ -36,6 +36,7 @@ public final class QueryResult implements AutoCloseable {
 
     private final @Nullable HeldCut held;
     private final Supplier<Plan> planner;
+    private final Phases phases;
     private volatile Plan plan;
     private volatile boolean cancelled;
     private @Nullable List<ResultColumn> columns;
@@ -44,7 +45,8 @@ public final class QueryResult implements AutoCloseable {
     private boolean mayStartOver = true;
     private boolean checkedAgain;
 
-    QueryResult(@Nullable HeldCut held, Supplier<Plan> planner) {
+    QueryResult(@Nullable HeldCut held, Supplier<Plan> planner, Phases phases) {
+        this.phases = phases;
         this.held = held;
         this.planner = planner;
         this.plan = planner.get();
@@ -82,6 +84,7 @@ public final class QueryResult implements AutoCloseable {
         try {
             if (rows == null) {
                 rows = start();
+                phases.end("first row");
                 List<ResultColumn> found = columnsOf(rows.getMetaData());
                 columns = columns == null ? found : columns;
                 readers = found.stream()
@@ -140,12 +143,17 @@ public final class QueryResult implements AutoCloseable {
     @Override
     public void close() {
         try (HeldCut released = held) {
+            phases.end("other rows");
             plan.database().close();
+            phases.end("close");
+            phases.logIfSlow(
+                    () -> plan.views().stream().map(TableView::summary).toList().toString());
         }
     }
 
     private ResultSet start() throws SQLException {
         plan.views().forEach(view -> view.check(() -> cancelled));
+        phases.end("stored files");
         if (cancelled) {
             throw new SQLException("cancelled while its files were checked");
         }

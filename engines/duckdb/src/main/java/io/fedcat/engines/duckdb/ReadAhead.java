@@ -38,7 +38,8 @@ final class ReadAhead {
 
     /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
     static Supplier<Cover> cover(Stores stores, Table table) {
-        CompletableFuture<Cover> cover = Threads.start(() -> stores.cache(table).available(table));
+        CompletableFuture<Cover> cover =
+                Threads.start(() -> stores.cache(table).available(table, file -> CachedFiles.hasCopy(table, file)));
         return () -> Threads.await(cover);
     }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The {@link Seal}s of one local copy, for the sets of columns that were last read. */
@@ -15,7 +16,15 @@ final class SealedColumns {
     private static final int MAX_SEALS = 4;
     private static final int BUFFER_BYTES = 8 << 10;
 
-    private record Sealed(Set<?> parts, Seal seal) {}
+    private record Sealed(Set<?> parts, Seal seal) {
+        /** A copy that was fetched ahead has the columns of all recent queries. */
+        Seal ofOnly(Set<?> wanted) {
+            return seal.without(parts.stream()
+                    .filter(part -> part instanceof Integer && !wanted.contains(part))
+                    .map(Integer.class::cast)
+                    .collect(Collectors.toSet()));
+        }
+    }
 
     private final Path path;
 
@@ -31,7 +40,7 @@ final class SealedColumns {
         return seals.stream()
                 .filter(each -> each.parts().containsAll(parts))
                 .min(Comparator.comparingInt(each -> each.parts().size()))
-                .filter(each -> holds(each.seal()))
+                .filter(each -> holds(each.ofOnly(parts)))
                 .isPresent();
     }
 
@@ -39,6 +48,10 @@ final class SealedColumns {
         seals = Stream.concat(Stream.of(new Sealed(parts, seal)), seals.stream())
                 .limit(MAX_SEALS)
                 .toList();
+    }
+
+    boolean isEmpty() {
+        return seals.isEmpty();
     }
 
     synchronized void clear() {

@@ -52,13 +52,16 @@ public final class SqlEngine {
      * @throws io.fedcat.stores.error.StoreException if a store cannot give its share of the cut
      */
     public QueryResult query(String sql, CutSource cuts) {
+        Phases phases = new Phases();
         ParsedQuery query = parseWithSchemas(sql);
+        phases.end("parse");
         HeldCut held = query.tables().isEmpty() ? null : cuts.take(query.tables());
         try {
             List<Table> tables = held == null
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
-            return new QueryResult(held, () -> plan(query, tables, null));
+            phases.end("cut");
+            return new QueryResult(held, () -> plan(query, tables, null, phases), phases);
         } catch (RuntimeException e) {
             if (held != null) {
                 held.close();
@@ -68,19 +71,19 @@ public final class SqlEngine {
     }
 
     /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
-    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow) {
+    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases) {
         Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
         try {
             // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
             // that setting, though, a stream ignores even ORDER BY.
             database.execute("SET preserve_insertion_order = " + query.keepsOrder());
-            Defined defined = define(database, query, tables);
+            Defined defined = define(database, query, tables, phases);
             List<TableView> views = defined.views();
             Optional<Reach> earlier = confine(database, tables, tooNarrow);
             if (earlier.isPresent()) {
                 database.spoil();
                 database.close();
-                return plan(query, tables, earlier.get());
+                return plan(query, tables, earlier.get(), phases);
             }
             if (!defined.binds()) {
                 requireBinding(database, query);
@@ -195,7 +198,7 @@ public final class SqlEngine {
     /** The same query on the same cut, in a form that keeps no rows and reports its error. */
     private PreparedStatement prepareAgain(Database database, ParsedQuery query, List<Table> tables) {
         database.restartWithoutStreaming();
-        define(database, query, tables);
+        define(database, query, tables, new Phases());
         return database.prepare("EXPLAIN ANALYZE " + query.select());
     }
 
@@ -210,11 +213,12 @@ public final class SqlEngine {
     /** @param binds whether the trial has shown that the query fits its tables */
     private record Defined(List<TableView> views, boolean binds) {}
 
-    private Defined define(Database database, ParsedQuery query, List<Table> tables) {
+    private Defined define(Database database, ParsedQuery query, List<Table> tables, Phases phases) {
         List<Supplier<Cover>> covers =
                 tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         createSchemas(database, query);
         TrialPlan trial = TrialPlan.of(database, query, tables);
+        phases.end("plan");
         List<TableView> views = IntStream.range(0, tables.size())
                 .mapToObj(index -> TableView.of(
                         stores,
@@ -222,9 +226,11 @@ public final class SqlEngine {
                         covers.get(index).get(),
                         query.readsRows(),
                         options,
-                        database))
+                        database,
+                        phases))
                 .toList();
         views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount()));
+        phases.end("views");
         return new Defined(views, trial.succeeded());
     }
 

@@ -34,7 +34,14 @@ record TableView(
 
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
-            Stores stores, Need need, Cover cover, boolean readsRows, SqlOptions options, Database database) {
+            Stores stores,
+            Need need,
+            Cover cover,
+            boolean readsRows,
+            SqlOptions options,
+            Database database,
+            Phases phases) {
+        phases.end("cache index");
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
         CachedFiles.forgetReplaced(scan.table(), cover);
@@ -54,13 +61,16 @@ record TableView(
             readers.start(lanes, database);
         }
         CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
+        phases.end("cached files");
+        List<ListedFiles> listed = scan.table().sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .map(source -> ListedFiles.first(most, stores, scan, source, database))
+                .toList();
+        phases.end("manifests");
         return new TableView(
                 stores,
                 scan,
-                scan.table().sources().stream()
-                        .filter(source -> source.kind() == SourceKind.FILES)
-                        .map(source -> ListedFiles.first(most, stores, scan, source, database))
-                        .toList(),
+                listed,
                 cached,
                 lanes.stream()
                         .filter(split -> !cached.files().containsKey(split))
@@ -68,6 +78,16 @@ record TableView(
                 counted,
                 need.testedForNull(),
                 readers);
+    }
+
+    /** For the log. */
+    String summary() {
+        return "%s %s in %s files and %s other rows"
+                .formatted(
+                        scan.table().name(),
+                        scan.columns().stream().map(Column::name).toList(),
+                        localFiles().count(),
+                        lanes.stream().mapToLong(Split::mostRows).sum());
     }
 
     /** A query with these columns. */

@@ -1,11 +1,17 @@
 package io.fedcat.engines.duckdb;
 
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,7 +25,26 @@ final class Threads {
 
     private static final ExecutorService READERS = Executors.newCachedThreadPool(named("read-ahead"));
 
+    private static final Executor CLOSER = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(256),
+            named("free-copies"),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+
     private Threads() {}
+
+    static void closeLater(Closeable readOnly) {
+        CLOSER.execute(() -> {
+            try {
+                readOnly.close();
+            } catch (IOException ignored) {
+                // It is released all the same.
+            }
+        });
+    }
 
     static ThreadFactory named(String name) {
         return task -> {

@@ -83,9 +83,18 @@ public final class TableCache {
 
     /** Covers as much of a cut as is cached now. It writes nothing, and a cache that fails or is silent counts as empty. */
     public Cover available(Table table) {
+        return available(table, any -> true);
+    }
+
+    /** For a reader that has copies of some files, and would have to wait for the others. */
+    public Cover available(Table table, Predicate<CachedFile> isAtHand) {
         if (homeOf(table).isPresent() && hasLaneRows(table)) {
             try {
-                return SourceCover.join(choose(table, find(table)));
+                List<Chunk> chunks = find(table);
+                return SourceCover.join(choose(table, chunks).stream()
+                        .map(best ->
+                                FilesAtHand.prefer(best, chunks, isAtHand, some -> choose(table, best.source(), some)))
+                        .toList());
             } catch (StoreException e) {
                 LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
             }

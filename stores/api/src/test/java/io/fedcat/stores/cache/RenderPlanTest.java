@@ -160,6 +160,32 @@ class RenderPlanTest {
                         .isBetween(RenderPlan.MAX_POSITIONS / 2, RenderPlan.MAX_POSITIONS));
     }
 
+    @Test
+    void aReaderKeepsToItsSegmentsUntilItHasTheirMergedFileUnlessThatLeavesAGap() {
+        Table table = table(new long[] {0}, new long[] {20});
+        ChunkSchema schema = ChunkSchema.of(table, table.source("log"), HOME);
+        LaneRange all = LaneRange.shownBy(table.source("log"), 0);
+        Map.of("/first", all.upTo(10), "/second", all.onFrom(10), "/merged", all)
+                .forEach((path, range) -> chunks.add(
+                        new Chunk(new CachedFile(path, range.length(), 0, Map.of()), schema, List.of(range))));
+
+        assertThat(filesReadWith("/first", table)).containsExactly("/first", "/second");
+        assertThat(filesReadWith("/merged", table)).containsExactly("/merged");
+        assertThat(filesReadWith("none", table)).containsExactly("/merged");
+        chunks.removeIf(chunk -> chunk.file().path().equals("/second"));
+        assertThat(filesReadWith("/first", table)).containsExactly("/merged");
+    }
+
+    private Stream<String> filesReadWith(String atHand, Table table) {
+        return FilesAtHand.prefer(
+                        cover(table),
+                        chunks,
+                        file -> file.path().equals(atHand),
+                        some -> SourceCover.choose(new TableCache(stores), table, table.source("log"), HOME, some))
+                .chunks()
+                .map(chunk -> chunk.file().path());
+    }
+
     private void follow(Table table, Function<SourceCover, Stream<RenderPlan.Job>> plan) {
         SourceCover cover = cover(table);
         ChunkSchema schema = ChunkSchema.of(table, cover.source(), HOME);

@@ -58,7 +58,7 @@ public final class Seals {
                         && (before == null || before.length() != Checksums.MAX_PART_BYTES);
                 before = part;
                 stretches.addAll((beginsAChunk ? headersIn(file::read, part) : Optional.<List<Seal.Stretch>>empty())
-                        .orElseGet(() -> List.of(new Seal.Stretch(part.start(), part.length(), part.checksum()))));
+                        .orElseGet(() -> List.of(new Seal.Stretch(part.field(), part.start(), part.length(), part.checksum()))));
             }
             return Optional.of(new Seal(bytes, stretches));
         } catch (MissingDataException absentOrDamaged) {
@@ -89,7 +89,7 @@ public final class Seals {
                 return Optional.empty();
             }
             int length = Math.min(count, header + MAX_FRAME_HEADER_BYTES);
-            headers.add(new Seal.Stretch(at, length, Checksums.of(bytes, length)));
+            headers.add(new Seal.Stretch(part.field(), at, length, Checksums.of(bytes, length)));
             at += (long) header + content;
         }
         return at == end ? Optional.of(headers) : Optional.empty();
