@@ -12,6 +12,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.Signals;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
 import io.grpc.CallOptions;
@@ -198,6 +199,21 @@ class SqlServerLongIT {
             assertThat(Run.of(command, "SELECT 2 AS b").text()).isEqualTo("b\n2\n");
             assertThat(endless.next()).isTrue();
             statement.cancel();
+        }
+    }
+
+    @Test
+    void aClientOfTwoServersLeavesOneThatIsFrozenOrGone() throws IOException, InterruptedException {
+        try (SqlServerProcess first = new SqlServerProcess(cluster, "--locations " + dir)) {
+            String command = "%s sql --csv --server %s,%s"
+                    .formatted(SqlServerProcess.asOperator(cluster), first.url(), server.url());
+            Signals.freeze(first.handle().pid());
+            try {
+                assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+            } finally {
+                first.handle().destroyForcibly();
+            }
+            assertThat(Run.of(command, "SELECT 2 AS a").text()).isEqualTo("a\n2\n");
         }
     }
 

@@ -17,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.TimeZone;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +50,8 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
             names = "--server",
             paramLabel = "URL",
             defaultValue = "${env:FEDCAT_SQL_URL}",
-            description = "Run queries on this SQL server. Default: FEDCAT_SQL_URL, and without it this process.")
+            description =
+                    "Run queries on this SQL server, or on the first that answers of several with commas between. Default: FEDCAT_SQL_URL, and without it this process.")
     @Nullable
     String server;
 
@@ -144,7 +146,12 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
 
     private SqlServerClient connect(String url) throws IOException {
         try {
-            return new SqlServerClient(URI.create(url), credentials());
+            return new SqlServerClient(
+                    Stream.of(url.split(",", -1))
+                            .map(String::strip)
+                            .map(URI::create)
+                            .toList(),
+                    credentials());
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.failure(String.valueOf(e.getMessage()));
         }

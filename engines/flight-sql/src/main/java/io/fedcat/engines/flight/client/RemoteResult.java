@@ -5,7 +5,6 @@ import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.flight.arrow.ArrowValues;
 import io.fedcat.model.error.ErrorCode;
-import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,14 +20,12 @@ import org.jspecify.annotations.Nullable;
  * {@link io.fedcat.model.error.CatalogException} if the catalog refused, and otherwise a {@link SqlServerException}.
  */
 public final class RemoteResult implements AutoCloseable {
-    private final URI server;
-    private final FlightStream stream;
+    private final Failover.Query query;
     private int rowsInBatch;
     private int nextRow;
 
-    RemoteResult(URI server, FlightStream stream) {
-        this.server = server;
-        this.stream = stream;
+    RemoteResult(Failover.Query query) {
+        this.query = query;
     }
 
     public List<ResultColumn> columns() {
@@ -44,6 +41,7 @@ public final class RemoteResult implements AutoCloseable {
     /** The next row, or null after the last. */
     public @Nullable List<@Nullable Object> next() {
         try {
+            FlightStream stream = query.answer();
             while (nextRow == rowsInBatch) {
                 if (!stream.next()) {
                     return null;
@@ -53,28 +51,24 @@ public final class RemoteResult implements AutoCloseable {
             }
             return ArrowValues.row(stream.getRoot(), nextRow++);
         } catch (FlightRuntimeException e) {
-            throw explain(server, e);
+            throw explain(query.server().url(), e);
         }
     }
 
     public void cancel() {
-        stream.cancel("the query was cancelled", null);
+        query.cancel();
     }
 
     @Override
     public void close() {
-        try {
-            stream.close();
-        } catch (Exception alreadyReported) {
-            // Closing repeats the error that reading threw, or reports that unread rows were cancelled.
-        }
+        query.close();
     }
 
     private Schema schema() {
         try {
-            return stream.getSchema();
+            return query.answer().getSchema();
         } catch (FlightRuntimeException e) {
-            throw explain(server, e);
+            throw explain(query.server().url(), e);
         }
     }
 

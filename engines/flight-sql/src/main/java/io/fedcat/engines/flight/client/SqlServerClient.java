@@ -2,41 +2,27 @@ package io.fedcat.engines.flight.client;
 
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.Statement;
-import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.CatalogTag;
 import io.grpc.Context;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.arrow.flight.Action;
-import org.apache.arrow.flight.CallHeaders;
-import org.apache.arrow.flight.FlightCallHeaders;
-import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
-import org.apache.arrow.flight.HeaderCallOption;
-import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The client that {@code fedcat sql} uses. It makes its own tickets, so a query takes one round trip and is planned once. */
 public final class SqlServerClient implements AutoCloseable {
-    private final URI url;
-    private final Credentials credentials;
-    private final boolean showsCredential;
-    private final FlightClient flight;
+    private final Failover servers;
     private @Nullable CatalogTag meant;
 
     /**
@@ -44,20 +30,16 @@ public final class SqlServerClient implements AutoCloseable {
      * @throws IllegalArgumentException if it is no such URL
      */
     public SqlServerClient(URI url, Credentials credentials) throws IOException {
-        boolean tls = "grpc+tls".equals(url.getScheme());
-        if ((!tls && !"grpc".equals(url.getScheme())) || url.getHost() == null || url.getPort() < 0) {
-            throw new IllegalArgumentException(
-                    "expected a SQL server as grpc://HOST:PORT or grpc+tls://HOST:PORT; found " + url);
+        this(List.of(url), credentials);
+    }
+
+    /** Of several servers of one catalog, it uses the first until that is unreachable or silent, and then the next. */
+    public SqlServerClient(List<URI> urls, Credentials credentials) throws IOException {
+        List<Endpoint> all = new ArrayList<>();
+        for (URI url : urls) {
+            all.add(Endpoint.of(url, credentials));
         }
-        this.url = url;
-        this.credentials = credentials;
-        this.showsCredential = tls || InetAddress.getByName(url.getHost()).isLoopbackAddress();
-        FlightClient.Builder builder = FlightClient.builder(ArrowMemory.newAllocator(), new Location(url));
-        Path authority = credentials.authority();
-        if (tls && authority != null) {
-            builder.trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(authority)));
-        }
-        this.flight = builder.build();
+        this.servers = new Failover(all);
     }
 
     /** Makes its queries fail if the server reads another catalog. */
@@ -71,12 +53,12 @@ public final class SqlServerClient implements AutoCloseable {
      * @param version a retained version to read; null for the newest
      */
     public RemoteResult query(String sql, @Nullable Long version) {
-        CallHeaders headers = headers();
+        Map<String, String> headers = headers();
         if (version != null) {
-            headers.insert(Statement.VERSION, version.toString());
+            headers.put(Statement.VERSION, version.toString());
         }
-        return new RemoteResult(
-                url, flight.getStream(Statement.plain(sql).ticket(null, false), new HeaderCallOption(headers)));
+        Ticket ticket = Statement.plain(sql).ticket(null, false);
+        return new RemoteResult(servers.new Query(server -> server.flight().getStream(ticket, server.with(headers))));
     }
 
     /** @param version the first that shows the changes, or the one that was read if no row matched */
@@ -89,16 +71,17 @@ public final class SqlServerClient implements AutoCloseable {
 
     /** @param onStart is given what another thread may run to cancel it */
     public Executed execute(String sql, Consumer<Runnable> onStart) {
-        CallHeaders headers = headers();
-        headers.insert(Request.AUTOCOMMIT, "always");
+        Endpoint server = servers.forAStatement();
+        Map<String, String> headers = headers();
+        headers.put(Request.AUTOCOMMIT, "always");
         Action action = new Action(Statement.EXECUTE, sql.getBytes(StandardCharsets.UTF_8));
         List<Result> results = new ArrayList<>();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             onStart.accept(() -> call.cancel(null));
             call.run(
-                    () -> flight.doAction(action, new HeaderCallOption(headers)).forEachRemaining(results::add));
+                    () -> server.flight().doAction(action, server.with(headers)).forEachRemaining(results::add));
         } catch (FlightRuntimeException e) {
-            RuntimeException why = RemoteResult.explain(url, e);
+            RuntimeException why = RemoteResult.explain(server.url(), e);
             boolean wasRefused = why instanceof CatalogException
                     || e.status().code() == FlightStatusCode.INVALID_ARGUMENT
                     || e.status().cause() instanceof ConnectException;
@@ -114,22 +97,16 @@ public final class SqlServerClient implements AutoCloseable {
         return new Executed(reply.getLong(), reply.getLong());
     }
 
-    private CallHeaders headers() {
-        CallHeaders headers = new FlightCallHeaders();
-        Optional<String> credential = showsCredential ? credentials.credential().get() : Optional.empty();
-        credential.ifPresent(secret -> headers.insert("authorization", "Bearer " + secret));
+    private Map<String, String> headers() {
+        Map<String, String> headers = new HashMap<>();
         if (meant != null) {
-            headers.insert(Statement.CATALOG, meant.toString());
+            headers.put(Statement.CATALOG, meant.toString());
         }
         return headers;
     }
 
     @Override
     public void close() {
-        try {
-            flight.close();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        servers.close();
     }
 }

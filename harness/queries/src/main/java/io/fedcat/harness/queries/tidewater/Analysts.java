@@ -30,9 +30,9 @@ final class Analysts implements AutoCloseable {
     private final RowStoreLoad rowStore;
     private final StatementLoad statements;
 
-    Analysts(URI url, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements)
+    Analysts(List<URI> urls, Ledger ledger, Logbook logbook, Cuts cuts, RowStoreLoad rowStore, StatementLoad statements)
             throws IOException {
-        this.server = new SqlServerClient(url, Credentials.NONE);
+        this.server = new SqlServerClient(urls, Credentials.NONE);
         this.ledger = ledger;
         this.logbook = logbook;
         this.cuts = cuts;

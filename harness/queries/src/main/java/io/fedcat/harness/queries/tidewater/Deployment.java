@@ -65,6 +65,12 @@ final class Deployment {
         int fronts = 1;
 
         @Option(
+                names = "--sql-servers",
+                paramLabel = "N",
+                description = "How many SQL servers the client knows. It uses the first that answers.")
+        int sqlServers = 1;
+
+        @Option(
                 names = "--pool-cores",
                 paramLabel = "LIST",
                 split = ":",
@@ -107,13 +113,14 @@ final class Deployment {
 
     private final PostgresServer postgres;
     final StoreServer s3;
-    private final Port sqlPort = Port.reserveAny();
+    private final List<Port> sqlPorts;
 
     Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic) throws IOException {
         Path dir = testbed.dir();
         frontPorts = Stream.generate(Port::reserveAny).limit(options.fronts).toList();
         frontPorts.forEach(port -> testbed.onClose(port::close));
-        testbed.onClose(sqlPort::close);
+        sqlPorts = Stream.generate(Port::reserveAny).limit(options.sqlServers).toList();
+        sqlPorts.forEach(port -> testbed.onClose(port::close));
         kafka = new KafkaBroker(
                 dir.resolve("kafka"),
                 Map.of("log.retention.check.interval.ms", "5000", "socket.receive.buffer.bytes", "-1"));
@@ -142,8 +149,10 @@ final class Deployment {
         startServices(options);
     }
 
-    URI sqlUrl() {
-        return URI.create("grpc://" + Port.HOST + ":" + sqlPort.number());
+    List<URI> sqlUrls() {
+        return sqlPorts.stream()
+                .map(port -> URI.create("grpc://" + Port.HOST + ":" + port.number()))
+                .toList();
     }
 
     String s3Name() {
@@ -216,10 +225,17 @@ final class Deployment {
             String port = Integer.toString(frontPorts.get(front - 1).number());
             product.startService(FRONT + front, options.jvmOptions, "iceberg-rest", "--port", port);
         }
-        product.startService(SQL, options.jvmOptions, "sql-server", "--listen", sqlUrl().getAuthority());
+        for (int server = 0; server < options.sqlServers; server++) {
+            product.startService(
+                    server == 0 ? SQL : SQL + (server + 1),
+                    options.jvmOptions,
+                    "sql-server",
+                    "--listen",
+                    sqlUrls().get(server).getAuthority());
+        }
         if (!Patience.until(
                 Patience.LONG,
-                () -> Stream.concat(frontPorts.stream(), Stream.of(sqlPort)).allMatch(Port::isListenedOn))) {
+                () -> Stream.concat(frontPorts.stream(), sqlPorts.stream()).allMatch(Port::isListenedOn))) {
             throw new IOException("expected the front and the SQL server to start. Keep their logs with --logs");
         }
     }

@@ -71,9 +71,9 @@ final class Run {
         feed = new Feed(ledger, logbook);
         testbed.onClose(feed::close);
         rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic, plan.deployment.stayInRowStore());
-        statements = new StatementLoad(deployment.sqlUrl(), ledger, logbook, cuts);
+        statements = new StatementLoad(deployment.sqlUrls().get(0), ledger, logbook, cuts);
         testbed.onClose(statements::close);
-        analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore, statements);
+        analysts = new Analysts(deployment.sqlUrls(), ledger, logbook, cuts, rowStore, statements);
         testbed.onClose(analysts::close);
         front = new FrontLoad(
                 new Fronts(

@@ -86,6 +86,7 @@ public final class TidewaterBenchmark extends Benchmark {
         Limits.between("--hot-partitions", traffic.hotPartitions, 0, Timetable.PARTITIONS);
         Limits.between("--seconds", seconds, 1, 86_400);
         Limits.between("--pools", deployment.pools, 1, 64);
+        Limits.between("--sql-servers", deployment.sqlServers, 1, 64);
         Limits.between("--fronts", deployment.fronts, 1, 64);
         try {
             return new Run(this, testbed).play();
