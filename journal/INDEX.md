@@ -87,6 +87,7 @@
 | [Values that do not depend on where or how fedcat runs](decisions/values-that-do-not-change.md) | 2027-01-05 | decided |  |
 | [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md) | 2027-01-08 | decided |  |
 | [Cheap checks of copies, and one plan less](decisions/cheap-checks-of-copies.md) | 2027-01-08 | decided |  |
+| [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | decided |  |
 | [Statements through the SQL server](decisions/statements-through-the-sql-server.md) | 2027-01-08 | decided |  |
 | [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |
 

@@ -5,6 +5,7 @@ import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.flight.arrow.ArrowValues;
 import io.fedcat.model.error.ErrorCode;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -12,12 +12,15 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.Result;
+import org.apache.arrow.flight.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /** The client that {@code fedcat sql} uses. It makes its own tickets, so a query takes one round trip and is planned once. */

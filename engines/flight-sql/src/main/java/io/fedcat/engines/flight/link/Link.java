@@ -6,22 +6,47 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * One end of the Unix socket between the server and a runner. The runner first sends an {@link Ending} once it has
- * started. From then on the server sends a {@link Request}, and the runner answers with any number of messages and an ending.
+ * One end of a Unix socket between the server and a runner, which carries one call at a time. The runner first sends an {@link Ending} once
+ * it has started. From then on the server sends a {@link Request}, and the runner answers with any number of messages and an ending. Meanwhile
+ * the server may send a {@link Signal}.
  *
  * <p>All of it blocks, so a client that reads slowly holds its query back. A stream that just stops is never taken for an ending.
  */
 public final class Link {
     /** What {@link #readLength} gives once the messages are over and the ending follows. */
     public static final int NO_MORE = -1;
+
+    /** What {@link #readLength} gives if the call waits for {@link Signal#ALONE}, since what it does next could not be repeated. */
+    public static final int ASKS_TO_BE_ALONE = -2;
+
+    /** What {@link #readLength} gives if the version of the query's cut follows. */
+    public static final int VERSION = -3;
+
+    /** What the server sends. One that comes after its call's ending means nothing. */
+    public enum Signal {
+        /** A request follows. */
+        CALL(0),
+        /** The call has its runner to itself. */
+        ALONE(1),
+        STOP(2);
+
+        private final int code;
+
+        Signal(int code) {
+            this.code = code;
+        }
+    }
 
     /** The JDK copies each read and write through a native buffer of its size, which the thread then keeps. */
     private static final int PIECE_BYTES = 128 << 10;
@@ -32,11 +57,25 @@ public final class Link {
 
     public Link(SocketChannel socket) {
         this.socket = socket;
+        // Java 17's streams on a socket's own channel share one lock, so a waiting read would block all writes.
         in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(socket)));
-        out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(socket)));
+        out = new DataOutputStream(new BufferedOutputStream(new OutputStream() {
+            @Override
+            public void write(int one) throws IOException {
+                write(new byte[] {(byte) one}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int from, int length) throws IOException {
+                for (ByteBuffer rest = ByteBuffer.wrap(bytes, from, length); rest.hasRemaining(); ) {
+                    socket.write(rest);
+                }
+            }
+        }));
     }
 
     public void write(Request request) throws IOException {
+        out.writeByte(Signal.CALL.code);
         out.writeUTF(request.method());
         out.writeInt(request.headers().size());
         for (Map.Entry<String, String> header : request.headers().entrySet()) {
@@ -48,6 +87,34 @@ public final class Link {
         }
         out.writeInt(NO_MORE);
         out.flush();
+    }
+
+    public void write(Signal signal) throws IOException {
+        out.writeByte(signal.code);
+        out.flush();
+    }
+
+    public Signal readSignal() throws IOException {
+        int code = in.readByte();
+        return Stream.of(Signal.values())
+                .filter(signal -> signal.code == code)
+                .findAny()
+                .orElseThrow();
+    }
+
+    public void askToBeAlone() throws IOException {
+        out.writeInt(ASKS_TO_BE_ALONE);
+        out.flush();
+    }
+
+    /** It travels with the next message. */
+    public void writeVersion(long version) throws IOException {
+        out.writeInt(VERSION);
+        out.writeLong(version);
+    }
+
+    public long readVersion() throws IOException {
+        return in.readLong();
     }
 
     public Request readRequest() throws IOException {
@@ -74,7 +141,7 @@ public final class Link {
     /** The length of the next message, so that its reader can decide whether it has room. */
     public int readLength() throws IOException {
         int length = in.readInt();
-        if (length < NO_MORE) {
+        if (length < VERSION) {
             throw new IOException("expected the length of a message; found " + length);
         }
         return length;

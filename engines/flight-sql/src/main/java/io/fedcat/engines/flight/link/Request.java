@@ -68,9 +68,9 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
             AUTOCOMMIT,
             Statement.VERSION);
 
-    public Request inACrowd() {
+    public Request with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
-        more.put(CROWDED, "true");
+        more.put(header, value);
         return new Request(method, more, messages);
     }
 

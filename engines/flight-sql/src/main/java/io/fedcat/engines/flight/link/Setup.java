@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authority the file of the certificates that may sign a node's
  * @param locations the entries of the server's list of locations
+ * @param calls how many it serves at once, each on a link of its own
  */
 public record Setup(
         List<URI> nodes,
@@ -25,6 +26,7 @@ public record Setup(
         List<String> locations,
         SqlOptions perQuery,
         SqlOptions inACrowd,
+        int calls,
         long maxSpillMib,
         long queryTimeoutMs,
         CopySharing.Room copies) {

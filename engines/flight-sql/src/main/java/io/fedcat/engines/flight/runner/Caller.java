@@ -1,5 +1,7 @@
 package io.fedcat.engines.flight.runner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.link.Request;
@@ -18,7 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param version the retained version that the call asks for; null for the newest
  * @param autocommits whether the application has said that it expects each statement to be saved at once
  */
-record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, boolean crowded, boolean autocommits)
+record Caller(
+        FedcatClient catalog,
+        @Nullable Long version,
+        JavaClient client,
+        boolean crowded,
+        boolean autocommits,
+        CallControl control)
         implements FlightServerMiddleware {
     static final FlightServerMiddleware.Key<Caller> KEY = FlightServerMiddleware.Key.of("fedcat-caller");
 
@@ -32,7 +40,8 @@ record Caller(FedcatClient catalog, @Nullable Long version, JavaClient client, b
                 versionIn(headers),
                 JavaClient.of(headers),
                 headers.containsKey(Request.CROWDED),
-                "always".equalsIgnoreCase(headers.get(Request.AUTOCOMMIT)));
+                "always".equalsIgnoreCase(headers.get(Request.AUTOCOMMIT)),
+                requireNonNull(CallControl.KEY.get()));
     }
 
     boolean zoneBlind() {

@@ -6,7 +6,7 @@ final class HeapTrimmer {
 
     private long keptBytes;
 
-    void trimIfGrown() {
+    synchronized void trimIfGrown() {
         if (Runtime.getRuntime().totalMemory() > Math.max(USUAL_BYTES, keptBytes + USUAL_BYTES / 2)) {
             System.gc();
             keptBytes = Runtime.getRuntime().totalMemory();

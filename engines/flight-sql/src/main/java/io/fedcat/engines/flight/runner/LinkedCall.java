@@ -79,7 +79,7 @@ final class LinkedCall<Q, A> extends ServerCall<Q, A> {
     @Override
     public void sendHeaders(Metadata headers) {}
 
-    /** The server cancels a call by killing its runner. */
+    /** The server stops a call through its {@link CallControl}. */
     @Override
     public boolean isCancelled() {
         return false;

@@ -72,6 +72,17 @@ final class Queries {
 
     /** What changes rows for this caller, within the same sandbox and locations as its queries. */
     Statements statementsOf(Caller caller, String sql) {
+        Statements statements = newStatements(caller, sql);
+        // From here on, the server never repeats the call.
+        caller.control().awaitBeingAlone();
+        return statements;
+    }
+
+    Description describeStatement(Caller caller, String sql) {
+        return newStatements(caller, sql).describe(sql);
+    }
+
+    private Statements newStatements(Caller caller, String sql) {
         requireShort(sql);
         if (caller.version() != null) {
             throw new QueryException(
@@ -107,7 +118,7 @@ final class Queries {
     void list(Schema schema, Supplier<List<List<@Nullable Object>>> rows, ServerStreamListener client) {
         answer(client, () -> {
             var remaining = rows.get().iterator();
-            send(schema, () -> remaining.hasNext() ? remaining.next() : null, client);
+            send(schema, () -> remaining.hasNext() ? remaining.next() : null, client, () -> {});
         });
     }
 
@@ -125,6 +136,7 @@ final class Queries {
     /** The cut is taken here, after any wait, and every row of the result comes from it. */
     private void query(Caller caller, Statement statement, ServerStreamListener client) {
         try (QueryResult rows = engineOf(caller).query(textOf(caller, statement.sql()), cutsOf(caller))) {
+            caller.control().whenStopped(rows::cancel);
             // Once the query runs, its columns cost nothing. A client that was told them must get them at once, or it
             // could not cancel.
             List<ResultColumn> announced = statement.columns();
@@ -136,6 +148,7 @@ final class Queries {
             if (caller.version() == null) {
                 prefetcher.note(rows, cutsOf(caller));
             }
+            rows.cut().ifPresent(cut -> caller.control().noteVersion(cut.version()));
             Map<String, String> metadata = rows.cut()
                     .map(cut -> Map.of(Statement.VERSION, Long.toString(cut.version())))
                     .orElse(Map.of());
@@ -149,7 +162,8 @@ final class Queries {
                     statement.prepared() && reader.mayBeJdbc() && !reader.readsAnyTime()
                             ? () -> jdbc.checked(columns.getFields(), next.get())
                             : next,
-                    client);
+                    client,
+                    caller.control()::awaitBeingAlone);
         }
     }
 
@@ -186,12 +200,20 @@ final class Queries {
                         .isPresent();
     }
 
-    private void send(Schema schema, Supplier<@Nullable List<@Nullable Object>> rows, ServerStreamListener client) {
+    /** @param beforeAPart is run before each batch but the last */
+    private void send(
+            Schema schema,
+            Supplier<@Nullable List<@Nullable Object>> rows,
+            ServerStreamListener client,
+            Runnable beforeAPart) {
         try (BufferAllocator ofQuery = memory.newChildAllocator("query", 0, MAX_BATCH_BYTES);
                 VectorSchemaRoot batch = VectorSchemaRoot.create(schema, ofQuery)) {
             ArrowBatches batches = new ArrowBatches(batch, rows);
             client.start(batch);
             while (batches.fillNext()) {
+                if (!batches.hasEnded()) {
+                    beforeAPart.run();
+                }
                 client.putNext();
             }
         }

@@ -170,6 +170,7 @@ final class QueryProducer extends MetadataProducer {
     }
 
     private DoPutUpdateResult update(CallContext call, String sql, List<List<String>> runs) {
+
         AtomicInteger saved = new AtomicInteger();
         long rows;
         try {
@@ -196,8 +197,7 @@ final class QueryProducer extends MetadataProducer {
 
     /** Drivers know a statement from a query by its lack of columns. */
     private Description describeUpdate(CallContext call, String sql) {
-        Description found =
-                translating(() -> queries.statementsOf(Caller.of(call), sql).describe(sql));
+        Description found = translating(() -> queries.describeStatement(Caller.of(call), sql));
         return new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape());
     }
 

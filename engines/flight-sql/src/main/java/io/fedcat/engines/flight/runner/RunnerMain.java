@@ -3,6 +3,7 @@ package io.fedcat.engines.flight.runner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.client.ClientThreads;
 import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.Sandbox;
@@ -19,6 +20,7 @@ import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
+import io.grpc.Context;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.io.BufferedReader;
@@ -26,25 +28,33 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Writer;
+import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.FlightGrpcUtils;
 import org.apache.arrow.flight.auth.ServerAuthHandler;
 import org.apache.arrow.flight.grpc.ServerInterceptorAdapter;
 import org.apache.arrow.memory.BufferAllocator;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A runner: the process in which the SQL server has one credential's calls parsed and answered, one at a time. It enforces no limit
+ * A runner: the process in which the SQL server has one credential's calls parsed and answered, several at once. It enforces no limit
  * on itself, since DuckDB can crash, ignore an interrupt, or take memory that it does not count. The server kills it instead.
  *
  * <p>Its arguments are its private directory and the server's socket. Its {@link Setup} comes on standard input.
  */
 public final class RunnerMain {
+    /** Logging must be set up before several threads ask for it. */
+    private static final Logger LOG = LoggerFactory.getLogger(RunnerMain.class);
+
     private RunnerMain() {}
 
     public static void main(String[] arguments) throws IOException {
@@ -54,14 +64,22 @@ public final class RunnerMain {
         BufferedReader fromServer = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         try {
             Setup setup = Setup.parse(requireNonNull(fromServer.readLine()));
-            Link link = new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1])));
+            List<Link> links = new ArrayList<>();
+            while (links.size() < setup.calls()) {
+                links.add(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
+            }
             ExecutorService threads = EngineThreads.newPool("sql-call");
-            threads.execute(() -> serve(setup, link, threads, directory));
+            threads.execute(orEnd(directory, () -> {
+                ServerServiceDefinition flight = start(setup, threads);
+                HeapTrimmer heap = new HeapTrimmer();
+                links.forEach(link -> threads.execute(orEnd(
+                        directory, () -> serve(flight, link, work -> threads.execute(orEnd(directory, work)), heap))));
+            }));
             // This ends when the server does, however that happens, and whatever the query is doing.
             fromServer.transferTo(Writer.nullWriter());
             delete(Path.of(setup.copies().directory()));
         } catch (IOException | RuntimeException e) {
-            LoggerFactory.getLogger(RunnerMain.class).error("A runner has lost its server", e);
+            LOG.error("A runner has lost its server", e);
         } finally {
             end(directory, 0);
         }
@@ -83,7 +101,7 @@ public final class RunnerMain {
                                 handler.getField("SIG_IGN").get(null));
             }
         } catch (ReflectiveOperationException e) {
-            LoggerFactory.getLogger(RunnerMain.class).warn("A signal to this runner will end its query at once", e);
+            LOG.warn("A signal to this runner will end its query at once", e);
         }
     }
 
@@ -100,34 +118,58 @@ public final class RunnerMain {
         try {
             Disk.deleteTree(directory);
         } catch (IOException e) {
-            LoggerFactory.getLogger(RunnerMain.class).warn("Could not delete {}", directory, e);
+            LOG.warn("Could not delete {}", directory, e);
         }
     }
 
-    private static void serve(Setup setup, Link link, ExecutorService threads, Path directory) {
-        try {
-            ServerServiceDefinition flight = start(setup, threads);
-            link.write(Ending.OK);
-            HeapTrimmer heap = new HeapTrimmer();
-            while (true) {
-                Request request = link.readRequest();
+    private interface Work {
+        void run() throws Exception;
+    }
+
+    private static Runnable orEnd(Path directory, Work work) {
+        return () -> {
+            try {
+                work.run();
+            } catch (EOFException | SocketException serverIsGone) {
+                // The main thread cleans up.
+            } catch (Throwable failure) {
+                LOG.error("A runner failed", failure);
+                end(directory, 1);
+            }
+        };
+    }
+
+    /** Each call gets another thread, so that this one hears its signals. */
+    private static void serve(ServerServiceDefinition flight, Link link, Consumer<Work> threads, HeapTrimmer heap)
+            throws IOException {
+        link.write(Ending.OK);
+        CallControl control = new CallControl(link);
+        while (true) {
+            Link.Signal signal = link.readSignal();
+            if (signal != Link.Signal.CALL) {
+                control.receive(signal);
+                continue;
+            }
+            Request request = link.readRequest();
+            control = new CallControl(link);
+            Context context = Context.current().withValue(CallControl.KEY, control);
+            threads.accept(() -> context.call(() -> {
                 LinkedCall.serve(requireNonNull(flight.getMethod(request.method())), request, link);
                 heap.trimIfGrown();
-            }
-        } catch (EOFException serverIsGone) {
-            // The main thread cleans up.
-        } catch (Throwable failure) {
-            LoggerFactory.getLogger(RunnerMain.class).error("A runner failed", failure);
-            end(directory, 1);
+                return true;
+            }));
         }
     }
 
     private static ServerServiceDefinition start(Setup setup, ExecutorService threads) throws IOException {
-        NativeLibraries.loadAll();
+        // Each of these takes a good part of a second, mostly to unpack or to load code.
+        CompletableFuture<ClientThreads> clientThreads =
+                CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
+        CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
         Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
-        warmUp(engine);
+        CompletableFuture<Void> warm = libraries.thenRunAsync(() -> warmUp(engine), threads);
         BufferAllocator results = ArrowMemory.newAllocator();
         QueryProducer producer = new QueryProducer(
                 new Queries(
@@ -138,11 +180,13 @@ public final class RunnerMain {
                         stores),
                 results,
                 Duration.ofMillis(setup.queryTimeoutMs()));
-        return ServerInterceptors.intercept(
+        ServerServiceDefinition flight = ServerInterceptors.intercept(
                 FlightGrpcUtils.createFlightService(
                         ArrowMemory.forRequests(Request.MAX_BYTES), producer, ServerAuthHandler.NO_OP, threads),
                 new ServerInterceptorAdapter(List.of(new ServerInterceptorAdapter.KeyFactory<>(
-                        Caller.KEY, new SoleCaller(setup, new CopySharing(setup.copies()))))));
+                        Caller.KEY, new SoleCaller(setup, clientThreads.join(), new CopySharing(setup.copies()))))));
+        warm.join();
+        return flight;
     }
 
     private static void warmUp(SqlEngine engine) {

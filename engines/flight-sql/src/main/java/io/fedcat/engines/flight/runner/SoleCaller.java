@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a runner to the credential of its first call, since its memory and its files hold what that credential may read. */
 final class SoleCaller implements FlightServerMiddleware.Factory<Caller> {
-    private final ClientThreads threads = new ClientThreads(1);
+    private final ClientThreads threads;
     private final Setup setup;
     private final CopySharing copies;
     private String credential = "";
     private @Nullable FedcatClient catalog;
 
-    SoleCaller(Setup setup, CopySharing copies) {
+    SoleCaller(Setup setup, ClientThreads threads, CopySharing copies) {
+        this.threads = threads;
         this.copies = copies;
         this.setup = setup;
     }
@@ -36,7 +37,7 @@ final class SoleCaller implements FlightServerMiddleware.Factory<Caller> {
         }
     }
 
-    private FedcatClient catalogOf(String shown) {
+    private synchronized FedcatClient catalogOf(String shown) {
         if (catalog == null) {
             credential = shown;
             copies.readAs(shown);

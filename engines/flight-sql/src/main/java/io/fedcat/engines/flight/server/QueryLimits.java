@@ -13,6 +13,13 @@ import java.time.Duration;
  * @param timeout how long each may take, from its arrival until its client has been sent the last row
  */
 public record QueryLimits(int maxQueries, SqlOptions perQuery, long maxSpillMib, Duration timeout) {
+    /** Each has a socket that waits to be accepted, and a thread. */
+    private static final int MAX_CALLS_OF_A_RUNNER = 16;
+
+    int callsOfARunner() {
+        return Math.min(maxQueries, MAX_CALLS_OF_A_RUNNER);
+    }
+
     ThreadShare threadShare() {
         return ThreadShare.of(perQuery, maxQueries, Runtime.getRuntime().availableProcessors());
     }

@@ -36,17 +36,23 @@ record Rehearsal(List<Request> queries) {
     /** Returns whether the runner can be used afterwards. */
     boolean playIn(Runner runner) {
         try {
-            Link link = runner.link();
-            runner.killIn(MAX_TIME);
+            Link link = runner.takeLink();
+            runner.killIn(link, MAX_TIME);
             for (Request query : queries) {
                 link.write(query);
                 for (int length = link.readLength(); length != Link.NO_MORE; length = link.readLength()) {
-                    link.skipMessage(length);
+                    switch (length) {
+                        case Link.VERSION -> link.readVersion();
+                        case Link.ASKS_TO_BE_ALONE -> link.write(Link.Signal.ALONE);
+                        default -> link.skipMessage(length);
+                    }
                 }
                 if (!link.readEnding().isOk()) {
                     return false;
                 }
             }
+            runner.reprieve(link);
+            runner.giveBack(link);
             return true;
         } catch (IOException runnerIsGone) {
             return false;

@@ -5,28 +5,21 @@ import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
 import io.grpc.Status;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Has a runner answer one call. Only the runner's own ending makes that call a success. */
 final class Relay {
-    /** A client often cancels a short result that it has all but read, which is not worth a new runner. */
-    private static final Duration TIME_TO_FINISH = Duration.ofMillis(200);
-
-    /** After these, a runner may have leaked its memory, or left a thread behind. */
-    private static final Set<Status.Code> HARMFUL = Set.of(Status.Code.RESOURCE_EXHAUSTED, Status.Code.UNKNOWN);
 
     private final Runners runners;
     private final LargeMessages largeMessages;
     private final Reply reply;
     private final TimeLimit timeLimit;
 
-    /** The thread that waits for a slot, and then the runner that works. Guarded by this object's lock. */
+    /** The thread that waits for a slot, and then the attempt that runs. Guarded by this object's lock. */
     private @Nullable Thread waiting;
 
-    private @Nullable Runner working;
+    private @Nullable Attempt working;
 
     private volatile boolean stopped;
 
@@ -41,7 +34,7 @@ final class Relay {
     void run(Admission.Share share, String credential, Request request) {
         Ending ending;
         try (Admission.Held slot = awaitSlot(share)) {
-            ending = reply.hasEnded() ? OpenCall.CANCELLED : inRunner(share.principal(), credential, request);
+            ending = reply.hasEnded() ? OpenCall.CANCELLED : answer(share.principal(), credential, request);
         } catch (IOException e) {
             ending = new Ending(Status.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
         } catch (Throwable failure) {
@@ -61,7 +54,7 @@ final class Relay {
             waiting.interrupt();
         }
         if (working != null) {
-            working.killIn(TIME_TO_FINISH);
+            working.stop();
         }
     }
 
@@ -80,63 +73,50 @@ final class Relay {
         }
     }
 
-    private Ending inRunner(String principal, String credential, Request request)
+    private Ending answer(String principal, String credential, Request request)
             throws IOException, InterruptedException {
+        Attempt.Client client = new Attempt.Client(reply, principal, largeMessages);
+        Optional<Ending> inCompany = attempt(client, credential, request, false);
+        if (inCompany.isPresent()) {
+            return inCompany.get();
+        }
+        // A statement gives way before it has done any work.
+        if (request.method().endsWith("/" + Gateway.DO_GET)) {
+            runners.noteClash(credential);
+        }
+        return attempt(client, credential, request, true).orElseThrow();
+    }
 
-        Optional<Runner> taken = timeLimit.notCounting(() -> runners.take(credential, () -> stopped));
+    private Optional<Ending> attempt(Attempt.Client client, String credential, Request request, boolean alone)
+            throws IOException, InterruptedException {
+        Optional<Seat> taken = timeLimit.notCounting(() -> runners.take(credential, alone, () -> stopped));
         if (taken.isEmpty()) {
-            return OpenCall.CANCELLED;
+            return Optional.of(OpenCall.CANCELLED);
         }
-        Runner runner = taken.get();
-        boolean reusable = false;
+        Seat seat = taken.get();
+        boolean spoilt = true;
         try {
-            Link link = timeLimit.notCounting(runner::link);
-            if (!begin(runner)) {
-                reusable = true;
-                return OpenCall.CANCELLED;
+            Link link = timeLimit.notCounting(seat.runner::takeLink);
+            Attempt attempt = new Attempt(runners, seat, link, client);
+            if (!begin(attempt)) {
+                seat.runner.giveBack(link);
+                spoilt = false;
+                return Optional.of(OpenCall.CANCELLED);
             }
-            try {
-                long began = System.nanoTime();
-                link.write(runners.areCrowded() ? request.inACrowd() : request);
-                if (!passMessages(link, principal)) {
-                    return OpenCall.CANCELLED;
-                }
-                Ending ending = link.readEnding();
-                reusable = !HARMFUL.contains(ending.code());
-                if (ending.isOk()) {
-                    runners.noteSuccess(credential, request, Duration.ofNanos(System.nanoTime() - began));
-                }
-                return ending;
-            } catch (IOException runnerIsGone) {
-                return runner.kill();
+            Optional<Ending> ending =
+                    attempt.run(runners.areCrowded() ? request.with(Request.CROWDED, "true") : request, alone);
+            spoilt = attempt.hasSpoiltItsRunner();
+            if (ending.filter(Ending::isOk).isPresent()) {
+                runners.noteSuccess(credential, request, attempt.age());
             }
+            return ending;
         } finally {
-            synchronized (this) {
-                working = null;
-            }
-            if (reusable) {
-                runners.giveBack(credential, runner);
-            } else {
-                runners.discard(runner);
-            }
+            runners.leave(seat, spoilt);
         }
     }
 
-    private synchronized boolean begin(Runner runner) {
-        working = runner;
+    private synchronized boolean begin(Attempt attempt) {
+        working = attempt;
         return !reply.hasEnded();
-    }
-
-    /** Returns whether it has come to the runner's ending. Once the reply has ended, it drops ordinary messages. */
-    private boolean passMessages(Link link, String principal) throws IOException, InterruptedException {
-        for (int length = link.readLength(); length != Link.NO_MORE; length = link.readLength()) {
-            boolean wanted = reply.awaitReader();
-            if (length < LargeMessages.FROM_BYTES) {
-                reply.send(link.readMessage(length));
-            } else if (!wanted || !largeMessages.pass(link, length, principal, reply)) {
-                return false;
-            }
-        }
-        return true;
     }
 }

@@ -15,8 +15,13 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,22 +33,25 @@ final class Runner {
     /** The path of a Unix socket may have about 104 bytes, and this leaves room for what follows the directory. */
     private static final int MAX_SOCKET_DIRECTORY_BYTES = 90;
 
-    private final long maxResidentMib;
-    private final long maxIdleMib;
+    private final RunnerCommand command;
     private final Path directory;
     private final Path socketDirectory;
     private final ServerSocketChannel listening;
     private final Process process;
     private final CompletableFuture<Ending> death = new CompletableFuture<>();
-    private volatile @Nullable Link link;
-    private volatile @Nullable Long killAtNanos;
+    private final Object starting = new Object();
+    private final Queue<Link> links = new ConcurrentLinkedQueue<>();
+    private final Deque<Link> freeLinks = new ConcurrentLinkedDeque<>();
+
+    /** When it is to be killed, by who has asked for that. Guarded by this object's lock. */
+    private final Map<Object, Long> deadlines = new HashMap<>();
+
     private volatile boolean killed;
     private volatile long residentMib;
 
     /** Returns as soon as the process exists. */
     Runner(RunnerCommand command) throws IOException {
-        maxResidentMib = command.maxResidentMib();
-        maxIdleMib = command.maxIdleMib();
+        this.command = command;
         directory = TemporaryDirectories.create("runner").toAbsolutePath();
         socketDirectory = directory.toString().getBytes(UTF_8).length <= MAX_SOCKET_DIRECTORY_BYTES
                 ? directory
@@ -63,55 +71,73 @@ final class Runner {
         watcher.start();
     }
 
-    /** Waits until the runner has started. Only the thread that has taken the runner may call this. */
-    Link link() throws IOException {
-        Link started = link;
-        if (started != null) {
-            return started;
+    void awaitStart() throws IOException {
+        synchronized (starting) {
+            killIn(starting, MAX_START);
+            try {
+                while (links.size() < command.limits().callsOfARunner()) {
+                    Link link = new Link(listening.accept());
+                    links.add(link);
+                    freeLinks.add(link);
+                    link.readLength();
+                    link.readEnding();
+                }
+            } catch (IOException e) {
+                kill();
+                throw new IOException("could not start a process for queries. The server's log says why", e);
+            }
+            reprieve(starting);
         }
-        killIn(MAX_START);
-        try {
-            started = new Link(listening.accept());
-            link = started;
-            started.readLength();
-            started.readEnding();
-        } catch (IOException e) {
-            kill();
-            throw new IOException("could not start a process for queries. The server's log says why", e);
-        }
-        reprieve();
-        return started;
     }
 
-    /**
-     * What an earlier query has left in it counts against the next, so a runner that has grown is not used again. Nor is one whose
-     * directory a cleaner of the temporary directory has removed.
-     */
+    /** Waits until the runner has started. Only a call that has a {@link Seat} here may take one. */
+    Link takeLink() throws IOException {
+        awaitStart();
+        command.classes().noteInUse(directory);
+        return freeLinks.removeFirst();
+    }
+
+    /** For a link whose call has come to its ending. */
+    void giveBack(Link link) {
+        freeLinks.addFirst(link);
+    }
+
+    /** A cleaner of the temporary directory may have removed its directory. */
     boolean isFit() {
-        return !killed && process.isAlive() && !hasGrown() && Files.isDirectory(directory);
+        return !killed && process.isAlive() && !has(command.maxSharedMib()) && Files.isDirectory(directory);
+    }
+
+    /** Whether earlier queries have left so much in it that the next would not get all its memory. */
+    boolean hasGrown() {
+        return has(command.maxIdleMib());
     }
 
     /** The last reading may be of its last query. */
-    private boolean hasGrown() {
+    private boolean has(long mib) {
         try {
-            return residentMib >= maxIdleMib && ProcessMemory.mibOf(process) >= maxIdleMib;
+            return residentMib >= mib && ProcessMemory.mibOf(process) >= mib;
         } catch (IOException ended) {
             return true;
         }
     }
 
-    void killIn(Duration time) {
-        killAtNanos = System.nanoTime() + time.toNanos();
+    synchronized void killIn(Object asker, Duration time) {
+        deadlines.put(asker, System.nanoTime() + time.toNanos());
     }
 
     /** Withdraws {@link #killIn}. Ask {@link #isFit} afterwards, since that may have come first. */
-    synchronized void reprieve() {
-        killAtNanos = null;
+    synchronized void reprieve(Object asker) {
+        deadlines.remove(asker);
+    }
+
+    void killSoon() {
+        killed = true;
+        killIn(this, Duration.ZERO);
     }
 
     /** Waits until its memory and its files are free, and returns what to tell a caller whose call it has not ended. */
     Ending kill() {
-        killIn(Duration.ZERO);
+        killSoon();
         return death.join();
     }
 
@@ -122,7 +148,7 @@ final class Runner {
         try {
             while (!process.waitFor(ProcessMemory.INTERVAL.toMillis(), MILLISECONDS) && !isDue()) {
                 residentMib = ProcessMemory.mibOf(process);
-                if (residentMib > maxResidentMib) {
+                if (residentMib > command.maxResidentMib()) {
                     killed = true;
                     ending = tooLarge();
                     break;
@@ -149,8 +175,9 @@ final class Runner {
     }
 
     private synchronized boolean isDue() {
-        Long due = killAtNanos;
-        killed = due != null && System.nanoTime() - due >= 0;
+        if (deadlines.values().stream().anyMatch(due -> System.nanoTime() - due >= 0)) {
+            killed = true;
+        }
         return killed;
     }
 
@@ -166,14 +193,11 @@ final class Runner {
         return new Ending(
                 Status.Code.RESOURCE_EXHAUSTED,
                 "the query, or a row of its result, is too large for the server's --query-memory of %s MiB"
-                        .formatted(maxResidentMib - RunnerCommand.OVERHEAD_MIB));
+                        .formatted(command.limits().perQuery().memoryMib()));
     }
 
     private void cleanUp() {
-        Link open = link;
-        if (open != null) {
-            open.close();
-        }
+        links.forEach(Link::close);
         try {
             listening.close();
             Disk.deleteTree(directory);

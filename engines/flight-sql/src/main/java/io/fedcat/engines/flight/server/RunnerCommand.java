@@ -19,7 +19,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** How a runner's JVM is started, and how much memory it may have. */
-record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory copies, QueryLimits limits) {
+record RunnerCommand(
+        Function<CopySharing.Room, Setup> setup, CopiesDirectory copies, RecordedClasses classes, QueryLimits limits) {
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;
 
@@ -48,6 +49,11 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
     /** Most of what lies beyond the overhead is memory that DuckDB has freed, and takes again for the next query. */
     long maxIdleMib() {
         return OVERHEAD_MIB + limits.perQuery().memoryMib() / 4;
+    }
+
+    /** A runner that has more is joined by no further call. */
+    long maxSharedMib() {
+        return OVERHEAD_MIB + limits.perQuery().memoryMib() * 3 / 4;
     }
 
     /** @param directory a private one, which takes all that the runner writes */
@@ -83,6 +89,7 @@ record RunnerCommand(Function<CopySharing.Room, Setup> setup, CopiesDirectory co
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED.asMatchPredicate())
                 .forEach(options::add);
+        options.addAll(classes.optionsFor(directory));
         options.addAll(List.of(
                 ArrowMemory.JVM_OPTION,
                 "--enable-native-access=ALL-UNNAMED",

@@ -1,54 +1,80 @@
 package io.fedcat.engines.flight.server;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.fedcat.engines.flight.link.Request;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The server's runners: one for each slot at most, and a spare, since a start takes seconds. A runner that has served one credential
- * never serves another, so no fault in DuckDB or in Arrow can show a caller what it may not read.
+ * never serves another, so no fault in DuckDB or in Arrow can show a caller what it may not read. A credential's calls share its oldest
+ * runner, so that one process compiles the code, follows the tables and checks their files for all of them.
  */
 final class Runners implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Runners.class);
     private static final Duration MAX_IDLE = Duration.ofMinutes(10);
     private static final long LOOK_AGAIN_MS = 50;
 
-    private record Idle(String credential, Runner runner) {}
+    /** After calls have been in each other's way, their credential's spread over the runners that it has for this long. */
+    private static final Duration KEEP_APART = Duration.ofMinutes(1);
 
-    private record Waiter(String credential, Thread thread) {}
+    /** What is remembered of a credential while it has runners. */
+    private static final class Habits {
+        Rehearsal rehearsal = Rehearsal.NONE;
+        long apartUntilNanos = System.nanoTime();
+    }
+
+    private static final class Member {
+        final String credential;
+        final Runner runner;
+        final List<Seat> seats = new ArrayList<>();
+        boolean isRehearsing;
+        long lastCall;
+
+        /** It is killed once its calls have ended. */
+        boolean isRetired;
+
+        Member(String credential, Runner runner) {
+            this.credential = credential;
+            this.runner = runner;
+        }
+
+        boolean isIdle() {
+            return seats.isEmpty() && !isRehearsing;
+        }
+    }
+
+    private record Waiter(String credential, boolean alone, Thread thread) {}
 
     private final RunnerCommand command;
     private final int slots;
     private final int crowd;
 
-    /** The most recently used comes first. */
-    private final Deque<Idle> idle = new ArrayDeque<>();
+    /** The oldest comes first. */
+    private final Map<Runner, Member> members = new LinkedHashMap<>();
 
-    /** With the credential that each serves. */
-    private final Map<Runner, String> busy = new HashMap<>();
-
-    /** Those among the busy ones that serve no call. */
-    private final Set<Runner> rehearsing = new HashSet<>();
-
-    private final Map<String, Rehearsal> rehearsals = new HashMap<>();
+    private final Map<String, Habits> habits = new HashMap<>();
 
     /** Each call that waits for one of its credential's runners, in the order of arrival. */
     private final List<Waiter> waiting = new ArrayList<>();
 
     private @Nullable Runner spare;
+    private long calls;
     private boolean closed;
 
     Runners(RunnerCommand command, int slots) throws IOException {
@@ -60,48 +86,35 @@ final class Runners implements AutoCloseable {
 
     synchronized void awaitSpare() throws IOException {
         if (spare != null) {
-            spare.link();
+            spare.awaitStart();
         }
     }
 
     /**
-     * The caller must hold a slot, and then {@link #giveBack} or {@link #discard} the runner, which may still be starting. If all the
-     * credential's runners are busy, it waits for the first of them, or for a new one that has had its {@link Rehearsal}.
+     * The caller must hold a slot, and then {@link #leave} the seat, whose runner may still be starting. If none of the credential's runners
+     * has room, it waits for the first that has, or for a new one that has had its {@link Rehearsal}.
      *
+     * @param alone whether the call needs a runner to itself, with all its memory
      * @return nothing if the call has ended meanwhile
      */
-    synchronized Optional<Runner> take(String credential, BooleanSupplier hasEnded)
+    synchronized Optional<Seat> take(String credential, boolean alone, BooleanSupplier hasEnded)
             throws IOException, InterruptedException {
-        Waiter waiter = new Waiter(credential, Thread.currentThread());
+        Waiter waiter = new Waiter(credential, alone, Thread.currentThread());
         waiting.add(waiter);
         try {
             while (!hasEnded.getAsBoolean()) {
                 if (closed) {
                     throw new IOException("the server is stopping");
                 }
-                int place = waiting.stream()
+                List<Waiter> line = waiting.subList(0, waiting.indexOf(waiter) + 1).stream()
                         .filter(other -> other.credential().equals(credential))
-                        .toList()
-                        .indexOf(waiter);
-                Runner runner = place == 0 ? takeIdle(credential) : null;
-                if (runner != null) {
-                    busy.put(runner, credential);
-                    return Optional.of(runner);
+                        .toList();
+                Optional<Member> found = choose(waiter, line.size() == 1);
+                if (found.isEmpty() && lacksARunner(waiter, line) && makeRoom(waiter)) {
+                    found = add(credential);
                 }
-                if (comingFor(credential) <= place) {
-                    Rehearsal rehearsal = rehearsals.getOrDefault(credential, Rehearsal.NONE);
-                    if (!makeRoom(credential)) {
-                        // A rehearsal is being ended.
-                        wait(LOOK_AGAIN_MS);
-                        continue;
-                    }
-                    boolean hasOthers = busy.containsValue(credential);
-                    Runner fresh = takeSpare();
-                    busy.put(fresh, credential);
-                    if (!hasOthers || rehearsal.queries().isEmpty()) {
-                        return Optional.of(fresh);
-                    }
-                    rehearse(credential, fresh, rehearsal);
+                if (found.isPresent()) {
+                    return Optional.of(seatIn(found.get(), alone));
                 }
                 wait(LOOK_AGAIN_MS);
             }
@@ -112,115 +125,196 @@ final class Runners implements AutoCloseable {
         }
     }
 
+    /** Lets no further call join this one, and waits for those that have. Returns whether it now has its runner to itself. */
+    synchronized boolean keepAlone(Seat seat, Duration patience) throws InterruptedException {
+        List<Seat> seats = memberOf(seat).seats;
+        if (seat.isAlone || seat.isCramped || seats.stream().anyMatch(other -> other.isAlone)) {
+            return seat.isAlone;
+        }
+        seat.isAlone = true;
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (seats.size() > 1 && deadline - System.nanoTime() > 0) {
+            NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+        seat.isAlone = seats.size() == 1;
+        notifyAll();
+        return seat.isAlone;
+    }
+
     synchronized boolean areCrowded() {
-        return busy.size() - rehearsing.size() >= crowd;
+        return members.values().stream().mapToInt(member -> member.seats.size()).sum() >= crowd;
     }
 
     synchronized void noteSuccess(String credential, Request request, Duration took) {
-        rehearsals.put(
-                credential, rehearsals.getOrDefault(credential, Rehearsal.NONE).after(request, took));
+        Habits own = habitsOf(credential);
+        own.rehearsal = own.rehearsal.after(request, took);
     }
 
-    synchronized void giveBack(String credential, Runner runner) {
-        busy.remove(runner);
-        rehearsing.remove(runner);
-        runner.killIn(closed ? Duration.ZERO : MAX_IDLE);
-        idle.addFirst(new Idle(credential, runner));
-        notifyAll();
+    synchronized void noteClash(String credential) {
+        habitsOf(credential).apartUntilNanos = System.nanoTime() + KEEP_APART.toNanos();
     }
 
-    /** Returns once the runner is gone, so that its slot is not free before its memory is. */
-    void discard(Runner runner) {
-        runner.kill();
-        synchronized (this) {
-            String credential = busy.remove(runner);
-            if (rehearsing.remove(runner)) {
-                // Or those that wait could have one after another fail.
-                rehearsals.remove(credential);
-            }
-            notifyAll();
+    /**
+     * If this was the last call of a spoilt runner, it returns once that is gone, so that its slot is not free before its memory is.
+     *
+     * @param spoilt whether the call may have left its runner unusable
+     */
+    void leave(Seat seat, boolean spoilt) {
+        if (vacate(seat, spoilt)) {
+            seat.runner.kill();
         }
     }
 
     @Override
     public void close() {
-        List<Runner> all = new ArrayList<>();
+        List<Runner> all;
         synchronized (this) {
             closed = true;
-            all.addAll(busy.keySet());
-            idle.forEach(each -> all.add(each.runner()));
-            if (spare != null) {
-                all.add(spare);
-            }
+            all = Stream.concat(members.keySet().stream(), Stream.ofNullable(spare))
+                    .toList();
         }
-        all.forEach(runner -> runner.killIn(Duration.ZERO));
+        all.forEach(Runner::killSoon);
         all.forEach(Runner::kill);
     }
 
-    /** How many runners will be free for this credential, whatever its running calls do. */
-    private long comingFor(String credential) {
-        return rehearsing.stream()
-                        .filter(runner -> credential.equals(busy.get(runner)))
-                        .count()
-                + idle.stream()
-                        .filter(each -> each.credential().equals(credential))
-                        .count();
-    }
-
-    /** Returns whether there is room for one more runner. If not, another credential's rehearsal has it, and must give way. */
-    private boolean makeRoom(String credential) {
-        for (Idle each : (Iterable<Idle>) new ArrayDeque<>(idle)::descendingIterator) {
-            if (idle.size() + busy.size() >= slots && !each.credential().equals(credential)) {
-                idle.remove(each);
-                each.runner().killIn(Duration.ZERO);
-            }
-        }
-        rehearsals.keySet().removeIf(each -> !busy.containsValue(each) && comingFor(each) == 0);
-        if (idle.size() + busy.size() < slots) {
+    /** Returns whether the runner is to be killed. */
+    private synchronized boolean vacate(Seat seat, boolean spoilt) {
+        Member member = memberOf(seat);
+        member.seats.remove(seat);
+        member.isRetired |= spoilt;
+        notifyAll();
+        if (member.isIdle() && member.isRetired) {
+            members.remove(member.runner);
             return true;
         }
-        rehearsing.stream()
-                .filter(runner -> !credential.equals(busy.get(runner)))
-                .findAny()
-                .ifPresent(runner -> runner.killIn(Duration.ZERO));
+        if (member.isIdle()) {
+            member.runner.killIn(member, MAX_IDLE);
+        }
         return false;
     }
 
-    private void rehearse(String credential, Runner runner, Rehearsal rehearsal) {
-        rehearsing.add(runner);
-        Thread thread = new Thread(
-                () -> {
-                    if (rehearsal.playIn(runner)) {
-                        giveBack(credential, runner);
-                    } else {
-                        discard(runner);
-                    }
-                },
-                "sql-rehearsal");
-        thread.setDaemon(true);
-        thread.start();
+    private Seat seatIn(Member member, boolean alone) {
+        Seat seat = new Seat(member.runner, alone);
+        member.seats.add(seat);
+        member.lastCall = ++calls;
+        if (member.seats.size() > 1) {
+            member.seats.forEach(each -> each.hadCompany = true);
+        }
+        return seat;
     }
 
-    private @Nullable Runner takeIdle(String credential) {
-        for (Idle each : List.copyOf(idle)) {
-            boolean own = each.credential().equals(credential);
-            if (own) {
-                each.runner().reprieve();
+    /** An idle runner goes to the first in line. A call that needs one to itself leaves the oldest to the others, if it can. */
+    private Optional<Member> choose(Waiter waiter, boolean isFirst) {
+        boolean apart = System.nanoTime() - habitsOf(waiter.credential()).apartUntilNanos < 0;
+        List<Member> suitable = new ArrayList<>(membersOf(waiter.credential())
+                .filter(member -> suits(member, waiter) && (isFirst || !member.isIdle()))
+                .sorted(Comparator.comparingInt(member -> apart ? member.seats.size() : 0))
+                .toList());
+        if (waiter.alone()) {
+            Collections.reverse(suitable);
+        }
+        for (Member member : suitable) {
+            member.runner.reprieve(member);
+            if (member.runner.isFit()) {
+                return Optional.of(member);
             }
-            if (!each.runner().isFit()) {
-                idle.remove(each);
-                each.runner().killIn(Duration.ZERO);
-            } else if (own) {
-                idle.remove(each);
-                return each.runner();
+            if (member.isIdle()) {
+                dismiss(member);
             }
         }
-        return null;
+        return Optional.empty();
+    }
+
+    private boolean suits(Member member, Waiter waiter) {
+        if (member.isRehearsing || member.isRetired || !member.credential.equals(waiter.credential())) {
+            return false;
+        }
+        return waiter.alone()
+                ? member.isIdle() && !member.runner.hasGrown()
+                : member.seats.size() < command.limits().callsOfARunner()
+                        && member.seats.stream().noneMatch(seat -> seat.isAlone);
+    }
+
+    /** Whether fewer runners will be free, whatever the running calls do, than this call and those before it need. */
+    private boolean lacksARunner(Waiter waiter, List<Waiter> line) {
+        long alone = line.stream().filter(Waiter::alone).count();
+        long coming = membersOf(waiter.credential())
+                .filter(member -> member.isRehearsing || (member.isIdle() && suits(member, waiter)))
+                .count();
+        return coming < alone + (alone < line.size() ? 1 : 0);
+    }
+
+    /** Returns whether there is room for one more runner. If not, another credential's rehearsal has it, and must give way. */
+    private boolean makeRoom(Waiter waiter) {
+        members.values().stream()
+                .filter(member -> member.isIdle() && !suits(member, waiter))
+                .sorted(Comparator.comparingLong(member -> member.lastCall))
+                .limit(Math.max(0, members.size() + 1 - slots))
+                .toList()
+                .forEach(this::dismiss);
+        if (members.size() < slots) {
+            return true;
+        }
+        members.values().stream()
+                .filter(member -> member.isRehearsing && !member.credential.equals(waiter.credential()))
+                .findAny()
+                .ifPresent(member -> member.runner.killSoon());
+        return false;
+    }
+
+    /** Returns the new runner, unless it first rehearses. */
+    private Optional<Member> add(String credential) throws IOException {
+        habits.keySet().removeIf(each -> membersOf(each).findAny().isEmpty());
+        Rehearsal rehearsal = habitsOf(credential).rehearsal;
+        Member member = new Member(credential, takeSpare());
+        members.put(member.runner, member);
+        if (rehearsal.queries().isEmpty()) {
+            return Optional.of(member);
+        }
+        member.isRehearsing = true;
+        Thread thread = new Thread(() -> endRehearsal(member, rehearsal.playIn(member.runner)), "sql-rehearsal");
+        thread.setDaemon(true);
+        thread.start();
+        return Optional.empty();
+    }
+
+    private void endRehearsal(Member member, boolean played) {
+        boolean usable = played && !member.runner.hasGrown();
+        if (!usable) {
+            member.runner.kill();
+        }
+        synchronized (this) {
+            member.isRehearsing = false;
+            member.runner.killIn(member, MAX_IDLE);
+            if (!usable) {
+                members.remove(member.runner);
+                // Or those that wait could have one after another fail.
+                habitsOf(member.credential).rehearsal = Rehearsal.NONE;
+            }
+            notifyAll();
+        }
+    }
+
+    private void dismiss(Member idle) {
+        members.remove(idle.runner);
+        idle.runner.killSoon();
+    }
+
+    private Stream<Member> membersOf(String credential) {
+        return members.values().stream().filter(member -> member.credential.equals(credential));
+    }
+
+    private Member memberOf(Seat seat) {
+        return requireNonNull(members.get(seat.runner));
+    }
+
+    private Habits habitsOf(String credential) {
+        return habits.computeIfAbsent(credential, none -> new Habits());
     }
 
     private Runner takeSpare() throws IOException {
         if (spare != null && !spare.isFit()) {
-            spare.killIn(Duration.ZERO);
+            spare.killSoon();
             spare = null;
         }
         Runner taken = spare != null ? spare : new Runner(command);

@@ -30,6 +30,7 @@ public final class SqlServer implements AutoCloseable {
 
     private final StrangerLimiter strangers;
     private final CopiesDirectory copies;
+    private final RecordedClasses classes;
     private final Runners runners;
     private final Callers callers;
     private final Gateway gateway;
@@ -42,8 +43,9 @@ public final class SqlServer implements AutoCloseable {
         boolean catalogIsSecured = catalog.nodes().stream().allMatch(node -> "https".equals(node.getScheme()));
         requireNotExposed(listener, catalogIsSecured);
         copies = new CopiesDirectory(limits.maxQueries());
+        classes = new RecordedClasses();
         runners = new Runners(
-                new RunnerCommand(room -> setupOf(catalog, locations, limits, room), copies, limits),
+                new RunnerCommand(room -> setupOf(catalog, locations, limits, room), copies, classes, limits),
                 limits.maxQueries());
         strangers = new StrangerLimiter();
         callers = new Callers(catalog, catalogIsSecured);
@@ -81,6 +83,7 @@ public final class SqlServer implements AutoCloseable {
         gateway.close();
         runners.close();
         copies.close();
+        classes.close();
         callers.close();
         strangers.close();
     }
@@ -95,6 +98,7 @@ public final class SqlServer implements AutoCloseable {
                 locations.lines(),
                 limits.perQuery(),
                 limits.threadShare().options(),
+                limits.callsOfARunner(),
                 limits.maxSpillMib(),
                 limits.timeout().toMillis(),
                 copies);
