@@ -1,4 +1,5 @@
 package io.fedcat.engines.duckdb;
+import java.util.function.IntConsumer;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
@@ -25,10 +26,11 @@ final class ReadAhead {
     private static final long MAX_BYTES_OF_SPLIT = 2 << 20;
 
     private final RecentRows recent;
-    private final TableScan scan;
+    private final TableScan scan; private final IntConsumer meter;
     private final Map<Split, CompletableFuture<BatchReader>> started = new ConcurrentHashMap<>();
 
-    ReadAhead(RecentRows recent, TableScan scan) {
+    /** @param meter see {@link EarlyStop#meterOf} */
+ReadAhead(RecentRows recent, TableScan scan, IntConsumer meter) { this.meter = meter;
         this.recent = recent;
         // DuckDB asks for the first column when it needs none.
         this.scan = scan.columns().isEmpty()
@@ -58,7 +60,7 @@ final class ReadAhead {
         CompletableFuture<BatchReader> reading =
                 scan.columns().containsAll(wanted.columns()) ? started.remove(split) : null;
         if (reading == null) {
-            return recent.read(wanted, split);
+            return recent.read(wanted, split).map(batch -> { meter.accept(batch.size()); return batch; });
         }
         List<Integer> places =
                 wanted.columns().stream().map(scan.columns()::indexOf).toList();

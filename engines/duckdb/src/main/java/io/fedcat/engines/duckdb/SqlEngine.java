@@ -61,7 +61,7 @@ public final class SqlEngine {
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
             phases.end("cut");
-            return new QueryResult(held, () -> plan(query, tables, null, phases), phases);
+            EarlyStop bet = new EarlyStop(query); return new QueryResult(held, () -> plan(query, tables, null, phases, bet), phases, bet);
         } catch (RuntimeException e) {
             if (held != null) {
                 held.close();
@@ -71,19 +71,19 @@ public final class SqlEngine {
     }
 
     /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
-    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases) {
+    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases, EarlyStop bet) {
         Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
         try {
             // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
             // that setting, though, a stream ignores even ORDER BY.
             database.execute("SET preserve_insertion_order = " + query.keepsOrder());
-            Defined defined = define(database, query, tables, phases);
+            Defined defined = define(database, query, tables, phases, bet);
             List<TableView> views = defined.views();
             Optional<Reach> earlier = confine(database, tables, tooNarrow);
             if (earlier.isPresent()) {
                 database.spoil();
                 database.close();
-                return plan(query, tables, earlier.get(), phases);
+                return plan(query, tables, earlier.get(), phases, bet);
             }
             if (!defined.binds()) {
                 requireBinding(database, query);
@@ -99,7 +99,7 @@ public final class SqlEngine {
                                             query.schemas().nameOf(tables.get(0).name()))
                             : query.text(),
                     query.readsRows() ? views : List.of(),
-                    () -> prepareAgain(database, query, tables));
+                    () -> prepareAgain(database, query, tables, bet));
         } catch (RuntimeException e) {
             database.close();
             throw e;
@@ -196,9 +196,9 @@ public final class SqlEngine {
     }
 
     /** The same query on the same cut, in a form that keeps no rows and reports its error. */
-    private PreparedStatement prepareAgain(Database database, ParsedQuery query, List<Table> tables) {
+    private PreparedStatement prepareAgain(Database database, ParsedQuery query, List<Table> tables, EarlyStop bet) {
         database.restartWithoutStreaming();
-        define(database, query, tables, new Phases());
+        define(database, query, tables, new Phases(), bet);
         return database.prepare("EXPLAIN ANALYZE " + query.select());
     }
 
@@ -213,7 +213,7 @@ public final class SqlEngine {
     /** @param binds whether the trial has shown that the query fits its tables */
     private record Defined(List<TableView> views, boolean binds) {}
 
-    private Defined define(Database database, ParsedQuery query, List<Table> tables, Phases phases) {
+    private Defined define(Database database, ParsedQuery query, List<Table> tables, Phases phases, EarlyStop bet) {
         List<Supplier<Cover>> covers =
                 tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         createSchemas(database, query);
@@ -222,7 +222,7 @@ public final class SqlEngine {
         List<TableView> views = IntStream.range(0, tables.size())
                 .mapToObj(index -> TableView.of(
                         stores,
-                        trial.needOf(tables.get(index)),
+                        trial.needOf(tables.get(index), bet), bet,
                         covers.get(index).get(),
                         query.readsRows(),
                         options,

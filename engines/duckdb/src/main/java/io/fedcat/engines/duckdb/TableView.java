@@ -35,7 +35,7 @@ record TableView(
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
             Stores stores,
-            Need need,
+            Need need, EarlyStop bet,
             Cover cover,
             boolean readsRows,
             SqlOptions options,
@@ -56,7 +56,7 @@ record TableView(
                 lanes.add(split);
             }
         }
-        ReadAhead readers = new ReadAhead(recent, scan);
+        ReadAhead readers = new ReadAhead(recent, scan, bet.meterOf(need, stores));
         if (readsRows && !need.mayStopEarly()) {
             readers.start(lanes, database);
         }

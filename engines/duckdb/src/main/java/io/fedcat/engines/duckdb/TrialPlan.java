@@ -73,7 +73,7 @@ final class TrialPlan {
     }
 
     /** Every use of the table reads the same view, so it must have what any of them needs. */
-    Need needOf(Table table) {
+    Need needOf(Table table, EarlyStop bet) {
         List<JsonNode> uses = Trees.nodesOfType(plan, "LOGICAL_GET").stream()
                 .filter(scan -> reads(scan, table.name()))
                 .toList();
@@ -91,10 +91,7 @@ final class TrialPlan {
         long limited = Trees.nodesOfType(plan, "LOGICAL_LIMIT").stream()
                 .filter(limit -> reads(sourceOf(limit), table.name()))
                 .count();
-        return new Need(
-                new TableScan(table, columnsOf(uses, table), filter),
-                limited == uses.size(),
-                testedForNull(uses, table));
+        return bet.judge(new Need(new TableScan(table, columnsOf(uses, table), filter), limited == uses.size(), testedForNull(uses, table)));
     }
 
     private List<Column> testedForNull(List<JsonNode> uses, Table table) {
