@@ -1,4 +1,5 @@
 package io.fedcat.stores;
+import java.io.IOException;
 
 import java.util.Optional;
 
@@ -9,7 +10,10 @@ public interface StoreProvider<S extends Store> {
     /** Loads the native libraries that these stores use. See {@link NativeLibraries}. */
     default void loadLibraries() throws Exception {}
 
-    /** Opening writes nothing. Whatever fedcat keeps at a location is created by the first write to it. */
+    /** Runs the code that these stores' first use would wait for. It sends no request, and writes no file. */
+default void warmUp() throws IOException {}
+
+/** Opening writes nothing. Whatever fedcat keeps at a location is created by the first write to it. */
     S open(Tenancy tenancy, StoreSettings settings);
 
     /**

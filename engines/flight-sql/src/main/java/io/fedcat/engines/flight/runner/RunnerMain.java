@@ -1,4 +1,8 @@
 package io.fedcat.engines.flight.runner;
+import java.util.ServiceLoader;
+import java.nio.file.Files;
+import io.fedcat.stores.disk.ClassArchive;
+import io.fedcat.stores.FileStore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -166,7 +170,7 @@ public final class RunnerMain {
         CompletableFuture<ClientThreads> clientThreads =
                 CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
-        Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
+        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads); Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
         CompletableFuture<Void> warm = libraries.thenRunAsync(() -> warmUp(engine), threads);
@@ -185,11 +189,17 @@ public final class RunnerMain {
                         ArrowMemory.forRequests(Request.MAX_BYTES), producer, ServerAuthHandler.NO_OP, threads),
                 new ServerInterceptorAdapter(List.of(new ServerInterceptorAdapter.KeyFactory<>(
                         Caller.KEY, new SoleCaller(setup, clientThreads.join(), new CopySharing(setup.copies()))))));
-        warm.join();
+        warm.join(); fileStores.join();
         return flight;
     }
 
-    private static void warmUp(SqlEngine engine) {
+    /** Without recorded classes this takes seconds, which a server of local tables would never win back. */
+private static void warmUpFileStores() {
+if (ClassArchive.ofThisProcess().filter(archive -> Files.exists(archive.file())).isPresent()) {
+for (FileStore.Provider provider : ServiceLoader.load(FileStore.Provider.class)) {
+try { provider.warmUp(); } catch (IOException | RuntimeException e) { LOG.info("Could not warm up a file store, so the first query is slower", e); } } } }
+
+private static void warmUp(SqlEngine engine) {
         CutSource none = tables -> {
             throw new IllegalStateException("The query names no table");
         };
