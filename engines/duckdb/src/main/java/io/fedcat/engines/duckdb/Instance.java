@@ -108,8 +108,9 @@ final class Instance implements AutoCloseable {
 
     /** One that has spilled has taken all its memory, which only shutting down is sure to free. */
     boolean isWorthKeeping() {
-        return System.nanoTime() - startedAt < MAX_AGE.toNanos() && !Files.exists(spills);
-    }
+        return !isOld() && !Files.exists(spills); }
+
+boolean isOld() { return System.nanoTime() - startedAt >= MAX_AGE.toNanos(); }
 
     /** A cleaner of the temporary directory may have removed the place. */
     boolean canSpill() {

@@ -1,4 +1,6 @@
 package io.fedcat.engines.duckdb;
+import java.util.ArrayList;
+import java.util.List;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,14 +51,11 @@ final class Instances {
     }
 
     static void giveBack(Instance instance) {
-        Instance surplus;
-        synchronized (IDLE) {
-            IDLE.addFirst(instance);
-            surplus = IDLE.size() > MAX_IDLE ? IDLE.pollLast() : null;
-        }
-        if (surplus != null) {
-            shutDown(surplus);
-        }
+        List<Instance> surplus = new ArrayList<>();
+synchronized (IDLE) { IDLE.addFirst(instance);
+// Those that only a burst needed would keep the footers of all their tables' files.
+while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) { surplus.add(IDLE.removeLast()); } }
+surplus.forEach(Instances::shutDown);
     }
 
     static void shutDown(Instance instance) {

@@ -1,4 +1,6 @@
 package io.fedcat.engines.duckdb;
+import static java.util.stream.Collectors.partitioningBy;
+import java.util.TreeMap;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -52,11 +54,12 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
         List<RoaringBitmap> masks = (scan.hasDead() ? files.parallelStream() : files.stream())
                 .map(split -> scan.mask(stores, split))
                 .toList();
-        return IntStream.range(0, files.size())
-                .mapToObj(i ->
-                        LocalFile.of(scan, files.get(i), access.get(i), atEnd).map(file -> file.without(masks.get(i))))
-                .flatMap(Optional::stream)
-                .toList();
+        // In a table that is larger than the room, each new copy would otherwise evict the one that is needed next.
+Map<Boolean, List<Integer>> byHavingACopy = IntStream.range(0, files.size()).boxed().collect(partitioningBy(i -> LocalFile.hasCopy(scan, files.get(i), access.get(i))));
+Map<Integer, LocalFile> local = new TreeMap<>();
+Stream.of(true, false).flatMap(has -> byHavingACopy.getOrDefault(has, List.of()).stream())
+ .forEach(i -> LocalFile.of(scan, files.get(i), access.get(i), atEnd).ifPresent(file -> local.put(i, file.without(masks.get(i)))));
+return List.copyOf(local.values());
     }
 
     /** Lists the other files, anew for each call. */

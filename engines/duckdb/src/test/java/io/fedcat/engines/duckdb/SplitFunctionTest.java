@@ -40,7 +40,7 @@ class SplitFunctionTest {
                 DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction();
                 Statement statement = duckDb.createStatement()) {
             ReadAhead readers =
-                    new ReadAhead(new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table));
+                    new ReadAhead(new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table), rows -> {});
             builder.withName("splits")
                     .withProjectionPushdown()
                     .withFunction(new SplitFunction(readers, TableScan.of(table), noSplits, 0, failure -> {}))

@@ -1,4 +1,5 @@
 package io.fedcat.stores.iceberg;
+import java.util.UUID;
 
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,7 @@ final class SampleManifest {
 
     /** Returns the paths that it has read. */
     static List<String> writeAndRead() throws IOException {
-        String path = "sample.avro";
+        String path = UUID.randomUUID() + ".avro";
         PartitionSpec spec = PartitionSpec.builderFor(new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()))).build();
         Map<String, String> codec = Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC);
         try (InMemoryFileIO io = new InMemoryFileIO()) {
