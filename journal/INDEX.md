@@ -64,8 +64,8 @@
 |---|---|---|---|
 | [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
 | [A keyed table's publisher resolves its records](decisions/keyed-tables.md) | 2027-01-08 | in use |  |
-| [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
 | [Keyed tables in stock Trino, against Flink's upserts](decisions/keyed-tables-in-trino.md) | 2027-01-08 | in use |  |
+| [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
 
 ## Decisions: queries
 
@@ -85,6 +85,7 @@
 | [Planning a query from memory](decisions/planning-from-memory.md) | 2027-01-05 | decided |  |
 | [Showing a cut to any Iceberg engine](decisions/iceberg-rest-front.md) | 2027-01-05 | decided |  |
 | [Values that do not depend on where or how fedcat runs](decisions/values-that-do-not-change.md) | 2027-01-05 | decided |  |
+| [A limit under a filter](decisions/a-limit-under-a-filter.md) | 2027-01-08 | decided |  |
 | [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md) | 2027-01-08 | decided |  |
 | [Cheap checks of copies, and one plan less](decisions/cheap-checks-of-copies.md) | 2027-01-08 | decided |  |
 | [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | decided |  |

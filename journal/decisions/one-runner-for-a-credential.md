@@ -44,12 +44,25 @@ Single runs of `bench-queries tidewater` on 32 cores of their own, at 400,000 ev
 
 **The wrong guess was that latency would fall too.** The medians are the same, and p95 was worse, in a run whose host was more contended (28 s of waiting against 11) and in which the classes were first recorded.
 
+## The collector
+
+The serial collector suited a process with one query. Its log then showed a full collection about every ten seconds, which now stops every query at once. That may be the worse p95. In one run each, at 60,000 events a second on eight overloaded cores,
+the runner paused for 4.3 s in all and 741 ms at most with it, and for 1.6 s and 149 ms with G1. The second run's host was busier, and its queries slower, so those runs say nothing of latency. Runners now use G1.
+
 ## A restart
 
 A first query loads 11,000 classes, and which ones depends on the stores. A training run at build time would need a server of each kind. So the server records the list of a runner that has served. On a busy machine, a start and a first query on S3 took
 7.7 + 19.5 processor seconds in the server and its runner without the record, and 3.3 + 6.7 and 3.7 + 5.7 with it. Of the 2.1 s that the first query still took on quiet cores, 1.0 went to opening the store on S3 and reading the cache's index.
 
+A further 0.4 to 0.6 s went to the first manifest, whenever that came. So a runner that has recorded classes now makes an S3 client and reads a manifest in memory while it unpacks DuckDB.
+
 Nothing in a frozen server can help its clients. `SqlServerClient` now takes several, and probes the one that it waits for with a call that needs no slot.
+
+## What is left
+
+- A query waits for a hand-off's files, although it has their rows in copies of cached files. Nothing in a cut says that they are the same rows.
+- The trial plan takes 7 to 8 ms of a count's 21. Its ten small statements took twice as long on a DuckDB of 32 threads as on one of one thread, since each wakes workers. Parsing now has one thread. The trial must share the query's transaction, for `now()`.
+- With 64 clients, every query waits about 570 ms for a slot, a count too.
 
 ## A mistake
 

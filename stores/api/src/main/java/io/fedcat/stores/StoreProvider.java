@@ -1,6 +1,6 @@
 package io.fedcat.stores;
-import java.io.IOException;
 
+import java.io.IOException;
 import java.util.Optional;
 
 /** Opens the stores of one kind at the locations that it knows. */
@@ -11,9 +11,9 @@ public interface StoreProvider<S extends Store> {
     default void loadLibraries() throws Exception {}
 
     /** Runs the code that these stores' first use would wait for. It sends no request, and writes no file. */
-default void warmUp() throws IOException {}
+    default void warmUp() throws IOException {}
 
-/** Opening writes nothing. Whatever fedcat keeps at a location is created by the first write to it. */
+    /** Opening writes nothing. Whatever fedcat keeps at a location is created by the first write to it. */
     S open(Tenancy tenancy, StoreSettings settings);
 
     /**

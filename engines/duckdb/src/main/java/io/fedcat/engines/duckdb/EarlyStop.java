@@ -62,7 +62,10 @@ final class EarlyStop {
         return rows -> {
             if (tally.rows.addAndGet(rows) > tally.mostRows && !tally.isExhausted) {
                 try (Stream<Split> splits = need.scan().splitsThroughCache(stores)) {
-                    tally.mostRows = splits.limit(MOST_SPLITS_COUNTED).mapToLong(Split::mostRows).sum() / PART_OF_TABLE;
+                    tally.mostRows = splits.limit(MOST_SPLITS_COUNTED)
+                                    .mapToLong(Split::mostRows)
+                                    .sum()
+                            / PART_OF_TABLE;
                 }
                 tally.isExhausted = tally.rows.get() > tally.mostRows;
             }
@@ -80,7 +83,8 @@ final class EarlyStop {
     }
 
     private synchronized boolean lose() {
-        isLost |= !isSettled; return !isSettled;
+        isLost |= !isSettled;
+        return !isSettled;
     }
 
     private boolean isABet(Need need) {

@@ -108,9 +108,12 @@ final class Instance implements AutoCloseable {
 
     /** One that has spilled has taken all its memory, which only shutting down is sure to free. */
     boolean isWorthKeeping() {
-        return !isOld() && !Files.exists(spills); }
+        return !isOld() && !Files.exists(spills);
+    }
 
-boolean isOld() { return System.nanoTime() - startedAt >= MAX_AGE.toNanos(); }
+    boolean isOld() {
+        return System.nanoTime() - startedAt >= MAX_AGE.toNanos();
+    }
 
     /** A cleaner of the temporary directory may have removed the place. */
     boolean canSpill() {

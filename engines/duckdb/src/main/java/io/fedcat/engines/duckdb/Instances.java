@@ -1,9 +1,9 @@
 package io.fedcat.engines.duckdb;
-import java.util.ArrayList;
-import java.util.List;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -52,10 +52,14 @@ final class Instances {
 
     static void giveBack(Instance instance) {
         List<Instance> surplus = new ArrayList<>();
-synchronized (IDLE) { IDLE.addFirst(instance);
-// Those that only a burst needed would keep the footers of all their tables' files.
-while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) { surplus.add(IDLE.removeLast()); } }
-surplus.forEach(Instances::shutDown);
+        synchronized (IDLE) {
+            IDLE.addFirst(instance);
+            // Those that only a burst needed would keep the footers of all their tables' files.
+            while (IDLE.size() > MAX_IDLE || (IDLE.size() > 1 && IDLE.getLast().isOld())) {
+                surplus.add(IDLE.removeLast());
+            }
+        }
+        surplus.forEach(Instances::shutDown);
     }
 
     static void shutDown(Instance instance) {

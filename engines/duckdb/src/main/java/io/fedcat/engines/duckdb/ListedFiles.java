@@ -1,9 +1,8 @@
 package io.fedcat.engines.duckdb;
-import static java.util.stream.Collectors.partitioningBy;
-import java.util.TreeMap;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
@@ -12,8 +11,8 @@ import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.Stores;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,11 +54,15 @@ record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean
                 .map(split -> scan.mask(stores, split))
                 .toList();
         // In a table that is larger than the room, each new copy would otherwise evict the one that is needed next.
-Map<Boolean, List<Integer>> byHavingACopy = IntStream.range(0, files.size()).boxed().collect(partitioningBy(i -> LocalFile.hasCopy(scan, files.get(i), access.get(i))));
-Map<Integer, LocalFile> local = new TreeMap<>();
-Stream.of(true, false).flatMap(has -> byHavingACopy.getOrDefault(has, List.of()).stream())
- .forEach(i -> LocalFile.of(scan, files.get(i), access.get(i), atEnd).ifPresent(file -> local.put(i, file.without(masks.get(i)))));
-return List.copyOf(local.values());
+        Map<Boolean, List<Integer>> byHavingACopy = IntStream.range(0, files.size())
+                .boxed()
+                .collect(partitioningBy(i -> LocalFile.hasCopy(scan, files.get(i), access.get(i))));
+        Map<Integer, LocalFile> local = new TreeMap<>();
+        Stream.of(true, false)
+                .flatMap(has -> byHavingACopy.getOrDefault(has, List.of()).stream())
+                .forEach(i -> LocalFile.of(scan, files.get(i), access.get(i), atEnd)
+                        .ifPresent(file -> local.put(i, file.without(masks.get(i)))));
+        return List.copyOf(local.values());
     }
 
     /** Lists the other files, anew for each call. */

@@ -51,10 +51,17 @@ record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy, Roaring
     }
 
     static boolean hasCopy(TableScan scan, Split.OfFile split, FileAccess access) {
-String variant = access instanceof FileAccess.Mended mended ? mended.variant() : "";
-return LocalCopyCache.ifInUse().filter(copies -> copies.hasFilled(scan.table().id(), variant, split.file().bytes(), split.file().path())).isPresent(); }
+        String variant = access instanceof FileAccess.Mended mended ? mended.variant() : "";
+        return LocalCopyCache.ifInUse()
+                .filter(copies -> copies.hasFilled(
+                        scan.table().id(),
+                        variant,
+                        split.file().bytes(),
+                        split.file().path()))
+                .isPresent();
+    }
 
-/** As {@link #of}, but it copies a local file too. */
+    /** As {@link #of}, but it copies a local file too. */
     static Optional<LocalFile> copied(TableScan scan, Split.OfFile split, String variant, Consumer<Runnable> atEnd) {
         return LocalCopyCache.ofThisProcess()
                 .acquire(scan.table().id(), split.file(), variant)

@@ -36,7 +36,8 @@ public final class QueryResult implements AutoCloseable {
 
     private final @Nullable HeldCut held;
     private final Supplier<Plan> planner;
-    private final Phases phases; private final EarlyStop bet;
+    private final Phases phases;
+    private final EarlyStop bet;
     private volatile Plan plan;
     private volatile boolean cancelled;
     private @Nullable List<ResultColumn> columns;
@@ -45,7 +46,8 @@ public final class QueryResult implements AutoCloseable {
     private boolean mayStartOver = true;
     private boolean checkedAgain;
 
-    QueryResult(@Nullable HeldCut held, Supplier<Plan> planner, Phases phases, EarlyStop bet) { this.bet = bet;
+    QueryResult(@Nullable HeldCut held, Supplier<Plan> planner, Phases phases, EarlyStop bet) {
+        this.bet = bet;
         this.phases = phases;
         this.held = held;
         this.planner = planner;
@@ -91,7 +93,11 @@ public final class QueryResult implements AutoCloseable {
                         .map(column -> ResultValues.readerOf(column.type()))
                         .toList();
             }
-            boolean hasRow = rows.next(); if (mayStartOver && bet.settle()) { return startOver(); } if (!hasRow) {
+            boolean hasRow = rows.next();
+            if (mayStartOver && bet.settle()) {
+                return startOver();
+            }
+            if (!hasRow) {
                 if (!checkedAgain) {
                     plan.views().forEach(view -> view.checkAgain(() -> cancelled));
                     checkedAgain = true;
@@ -109,7 +115,13 @@ public final class QueryResult implements AutoCloseable {
             }
             return row;
         } catch (SQLException e) {
-            if (bet.settle() && !cancelled) { return startOver(); } if (!cancelled && hasMendedACopy() && mayStartOver) { mayStartOver = false; return startOver(); }
+            if (bet.settle() && !cancelled) {
+                return startOver();
+            }
+            if (!cancelled && hasMendedACopy() && mayStartOver) {
+                mayStartOver = false;
+                return startOver();
+            }
             throw explain(e);
         } catch (DateTimeException e) {
             throw new QueryException("a result is out of Java's range; cast it to varchar. " + e.getMessage(), e);
@@ -144,9 +156,15 @@ public final class QueryResult implements AutoCloseable {
         }
     }
 
-    private @Nullable List<@Nullable Object> startOver() { rows = null; plan.database().spoil(); plan.database().close(); plan = planner.get(); return next(); }
+    private @Nullable List<@Nullable Object> startOver() {
+        rows = null;
+        plan.database().spoil();
+        plan.database().close();
+        plan = planner.get();
+        return next();
+    }
 
-private ResultSet start() throws SQLException {
+    private ResultSet start() throws SQLException {
         plan.views().forEach(view -> view.check(() -> cancelled));
         phases.end("stored files");
         if (cancelled) {

@@ -1,5 +1,4 @@
 package io.fedcat.engines.duckdb;
-import java.util.function.IntConsumer;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -26,11 +26,13 @@ final class ReadAhead {
     private static final long MAX_BYTES_OF_SPLIT = 2 << 20;
 
     private final RecentRows recent;
-    private final TableScan scan; private final IntConsumer meter;
+    private final TableScan scan;
+    private final IntConsumer meter;
     private final Map<Split, CompletableFuture<BatchReader>> started = new ConcurrentHashMap<>();
 
     /** @param meter see {@link EarlyStop#meterOf} */
-ReadAhead(RecentRows recent, TableScan scan, IntConsumer meter) { this.meter = meter;
+    ReadAhead(RecentRows recent, TableScan scan, IntConsumer meter) {
+        this.meter = meter;
         this.recent = recent;
         // DuckDB asks for the first column when it needs none.
         this.scan = scan.columns().isEmpty()
@@ -60,7 +62,10 @@ ReadAhead(RecentRows recent, TableScan scan, IntConsumer meter) { this.meter = m
         CompletableFuture<BatchReader> reading =
                 scan.columns().containsAll(wanted.columns()) ? started.remove(split) : null;
         if (reading == null) {
-            return recent.read(wanted, split).map(batch -> { meter.accept(batch.size()); return batch; });
+            return recent.read(wanted, split).map(batch -> {
+                meter.accept(batch.size());
+                return batch;
+            });
         }
         List<Integer> places =
                 wanted.columns().stream().map(scan.columns()::indexOf).toList();

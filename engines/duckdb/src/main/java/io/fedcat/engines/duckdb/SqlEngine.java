@@ -61,7 +61,8 @@ public final class SqlEngine {
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
             phases.end("cut");
-            EarlyStop bet = new EarlyStop(query); return new QueryResult(held, () -> plan(query, tables, null, phases, bet), phases, bet);
+            EarlyStop bet = new EarlyStop(query);
+            return new QueryResult(held, () -> plan(query, tables, null, phases, bet), phases, bet);
         } catch (RuntimeException e) {
             if (held != null) {
                 held.close();
@@ -71,7 +72,8 @@ public final class SqlEngine {
     }
 
     /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
-    private QueryResult.Plan plan(ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases, EarlyStop bet) {
+    private QueryResult.Plan plan(
+            ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases, EarlyStop bet) {
         Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
         try {
             // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
@@ -222,7 +224,8 @@ public final class SqlEngine {
         List<TableView> views = IntStream.range(0, tables.size())
                 .mapToObj(index -> TableView.of(
                         stores,
-                        trial.needOf(tables.get(index), bet), bet,
+                        trial.needOf(tables.get(index), bet),
+                        bet,
                         covers.get(index).get(),
                         query.readsRows(),
                         options,

@@ -35,7 +35,8 @@ record TableView(
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
             Stores stores,
-            Need need, EarlyStop bet,
+            Need need,
+            EarlyStop bet,
             Cover cover,
             boolean readsRows,
             SqlOptions options,

@@ -91,7 +91,10 @@ final class TrialPlan {
         long limited = Trees.nodesOfType(plan, "LOGICAL_LIMIT").stream()
                 .filter(limit -> reads(sourceOf(limit), table.name()))
                 .count();
-        return bet.judge(new Need(new TableScan(table, columnsOf(uses, table), filter), limited == uses.size(), testedForNull(uses, table)));
+        return bet.judge(new Need(
+                new TableScan(table, columnsOf(uses, table), filter),
+                limited == uses.size(),
+                testedForNull(uses, table)));
     }
 
     private List<Column> testedForNull(List<JsonNode> uses, Table table) {

@@ -120,30 +120,45 @@ class RemoteFilesLongIT {
         assertThat(query("SELECT sum(a)::int FROM t.ahead")).containsExactly(row(20));
     }
 
-    @Test void aTableThatIsLargerThanTheRoomKeepsTheCopiesThatItHas() throws IOException {
-TestTable table = create("t.large");
-for (int from = 0; from < 30; from += 10) { table.put(FILES, from, from + 10, id -> Map.of("a", 1)); }
-List<Path> later = new ArrayList<>();
-for (Path file : table.files().subList(1, 3)) { later.add(find(server.bucket().resolve(".."), "lake", file.getFileName().toString())); }
-LocalCopyCache.ofThisProcess().limitTo(Files.size(later.get(0)) + Files.size(later.get(1)));
-try {
-assertThat(query("SELECT sum(a)::int FROM t.large WHERE id >= 10")).containsExactly(row(20));
-Files.delete(later.get(0)); Files.delete(later.get(1));
+    @Test
+    void aTableThatIsLargerThanTheRoomKeepsTheCopiesThatItHas() throws IOException {
+        TestTable table = create("t.large");
+        for (int from = 0; from < 30; from += 10) {
+            table.put(FILES, from, from + 10, id -> Map.of("a", 1));
+        }
+        List<Path> later = new ArrayList<>();
+        for (Path file : table.files().subList(1, 3)) {
+            later.add(find(
+                    server.bucket().resolve(".."), "lake", file.getFileName().toString()));
+        }
+        LocalCopyCache.ofThisProcess().limitTo(Files.size(later.get(0)) + Files.size(later.get(1)));
+        try {
+            assertThat(query("SELECT sum(a)::int FROM t.large WHERE id >= 10")).containsExactly(row(20));
+            Files.delete(later.get(0));
+            Files.delete(later.get(1));
 
-assertThat(query("SELECT sum(a)::int FROM t.large")).containsExactly(row(30));
-} finally { LocalCopyCache.ofThisProcess().limitTo(LocalCopyCache.roomIn(dir)); } }
+            assertThat(query("SELECT sum(a)::int FROM t.large")).containsExactly(row(30));
+        } finally {
+            LocalCopyCache.ofThisProcess().limitTo(LocalCopyCache.roomIn(dir));
+        }
+    }
 
-@Test void aLimitThatIsNotFilledStartsOverOnCopiesAndGivesEachRowOnce() throws IOException {
-TestTable table = create("t.rare");
-table.put(FILES, 0, 40_000, id -> Map.of("a", id % 10_000));
-String lookup = "SELECT id FROM t.rare WHERE a = 7 LIMIT 9";
-assertThat(query(lookup)).containsExactlyInAnyOrder(row(7L), row(10_007L), row(20_007L), row(30_007L));
+    @Test
+    void aLimitThatIsNotFilledStartsOverOnCopiesAndGivesEachRowOnce() throws IOException {
+        TestTable table = create("t.rare");
+        table.put(FILES, 0, 40_000, id -> Map.of("a", id % 10_000));
+        String lookup = "SELECT id FROM t.rare WHERE a = 7 LIMIT 9";
+        assertThat(query(lookup)).containsExactlyInAnyOrder(row(7L), row(10_007L), row(20_007L), row(30_007L));
 
-Files.delete(find(server.bucket().resolve(".."), "lake", table.files().get(0).getFileName().toString()));
+        Files.delete(find(
+                server.bucket().resolve(".."),
+                "lake",
+                table.files().get(0).getFileName().toString()));
 
-assertThat(query(lookup)).hasSize(4); }
+        assertThat(query(lookup)).hasSize(4);
+    }
 
-/** Its columns lie far apart, so each takes a request of its own. */
+    /** Its columns lie far apart, so each takes a request of its own. */
     @Test
     void aLargeFileIsFetchedInPartsAndADamagedPartIsRefused() throws IOException {
         TestTable table = create("t.parts");

@@ -39,8 +39,8 @@ class SplitFunctionTest {
                 Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction();
                 Statement statement = duckDb.createStatement()) {
-            ReadAhead readers =
-                    new ReadAhead(new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table), rows -> {});
+            ReadAhead readers = new ReadAhead(
+                    new RecentRows(stores, table, new Cover(List.of(), List.of())), TableScan.of(table), rows -> {});
             builder.withName("splits")
                     .withProjectionPushdown()
                     .withFunction(new SplitFunction(readers, TableScan.of(table), noSplits, 0, failure -> {}))

@@ -1,6 +1,4 @@
 package io.fedcat.stores.iceberg;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
 
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.AllowedLocations;
@@ -12,11 +10,13 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.CatalogProperties;
@@ -49,14 +49,20 @@ public final class IcebergProvider implements FileStore.Provider {
         Class.forName("org.duckdb.DuckDBNative");
     }
 
-    @Override public void warmUp() throws IOException {
-// With a region and keys of its own, the client looks for none.
-StoreSettings settings = new StoreSettings(Map.of("s3://unused", Map.of("client.region", "us-east-1", "s3.access-key-id", "unused", "s3.secret-access-key", "unused")));
-CompletableFuture<Void> s3 = CompletableFuture.runAsync(() -> fileIo(new Location("s3://unused/unused"), settings).close());
-SampleManifest.writeAndRead();
-s3.join(); }
+    @Override
+    public void warmUp() throws IOException {
+        // With a region and keys of its own, the client looks for none.
+        StoreSettings settings = new StoreSettings(Map.of(
+                "s3://unused",
+                Map.of("client.region", "us-east-1", "s3.access-key-id", "unused", "s3.secret-access-key", "unused")));
+        CompletableFuture<Void> s3 = CompletableFuture.runAsync(
+                () -> fileIo(new Location("s3://unused/unused"), settings).close());
+        SampleManifest.writeAndRead();
+        s3.join();
+    }
 
-@Override public FileStore open(Tenancy tenancy, StoreSettings settings) {
+    @Override
+    public FileStore open(Tenancy tenancy, StoreSettings settings) {
         String root = Layout.rootOf(tenancy.location());
         SupportsPrefixOperations opened = fileIo(tenancy.location(), settings);
         SupportsPrefixOperations io = tenancy.location().isLocal() ? opened : new ShallowFileIO(opened);

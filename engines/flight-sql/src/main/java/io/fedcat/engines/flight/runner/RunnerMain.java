@@ -1,8 +1,4 @@
 package io.fedcat.engines.flight.runner;
-import java.util.ServiceLoader;
-import java.nio.file.Files;
-import io.fedcat.stores.disk.ClassArchive;
-import io.fedcat.stores.FileStore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -20,9 +16,11 @@ import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.ClassArchive;
 import io.fedcat.stores.disk.Disk;
 import io.grpc.Context;
 import io.grpc.ServerInterceptors;
@@ -35,10 +33,12 @@ import java.io.Writer;
 import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -170,7 +170,8 @@ public final class RunnerMain {
         CompletableFuture<ClientThreads> clientThreads =
                 CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
-        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads); Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
+        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads);
+        Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
         CompletableFuture<Void> warm = libraries.thenRunAsync(() -> warmUp(engine), threads);
@@ -189,17 +190,27 @@ public final class RunnerMain {
                         ArrowMemory.forRequests(Request.MAX_BYTES), producer, ServerAuthHandler.NO_OP, threads),
                 new ServerInterceptorAdapter(List.of(new ServerInterceptorAdapter.KeyFactory<>(
                         Caller.KEY, new SoleCaller(setup, clientThreads.join(), new CopySharing(setup.copies()))))));
-        warm.join(); fileStores.join();
+        warm.join();
+        fileStores.join();
         return flight;
     }
 
     /** Without recorded classes this takes seconds, which a server of local tables would never win back. */
-private static void warmUpFileStores() {
-if (ClassArchive.ofThisProcess().filter(archive -> Files.exists(archive.file())).isPresent()) {
-for (FileStore.Provider provider : ServiceLoader.load(FileStore.Provider.class)) {
-try { provider.warmUp(); } catch (IOException | RuntimeException e) { LOG.info("Could not warm up a file store, so the first query is slower", e); } } } }
+    private static void warmUpFileStores() {
+        if (ClassArchive.ofThisProcess()
+                .filter(archive -> Files.exists(archive.file()))
+                .isPresent()) {
+            for (FileStore.Provider provider : ServiceLoader.load(FileStore.Provider.class)) {
+                try {
+                    provider.warmUp();
+                } catch (IOException | RuntimeException e) {
+                    LOG.info("Could not warm up a file store, so the first query is slower", e);
+                }
+            }
+        }
+    }
 
-private static void warmUp(SqlEngine engine) {
+    private static void warmUp(SqlEngine engine) {
         CutSource none = tables -> {
             throw new IllegalStateException("The query names no table");
         };

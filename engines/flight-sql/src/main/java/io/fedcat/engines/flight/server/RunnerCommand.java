@@ -98,9 +98,17 @@ record RunnerCommand(
                 // DuckDB's driver gives a nested timestamp only as local time.
                 "-Duser.timezone=UTC",
                 // A pause holds up all of the runner's queries, so the heap is collected and trimmed beside them.
-"-XX:+UseG1GC", "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()), "-XX:+ExplicitGCInvokesConcurrent", "-XX:MaxNewSize=96m", "-XX:MinHeapFreeRatio=20", "-XX:MaxHeapFreeRatio=50",
-// Only loops over rows repay the optimising compiler.
-"-XX:Tier4InvocationThreshold=100000", "-XX:Tier4MinInvocationThreshold=20000", "-XX:Tier4CompileThreshold=200000", "-XX:Tier4BackEdgeThreshold=400000",
+                "-XX:+UseG1GC",
+                "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
+                "-XX:+ExplicitGCInvokesConcurrent",
+                "-XX:MaxNewSize=96m",
+                "-XX:MinHeapFreeRatio=20",
+                "-XX:MaxHeapFreeRatio=50",
+                // Only loops over rows repay the optimising compiler.
+                "-XX:Tier4InvocationThreshold=100000",
+                "-XX:Tier4MinInvocationThreshold=20000",
+                "-XX:Tier4CompileThreshold=200000",
+                "-XX:Tier4BackEdgeThreshold=400000",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:+DisplayVMOutputToStderr",

@@ -32,7 +32,7 @@ public final class Seals {
 
     /** For bytes that are being written at this place. */
     static Seal.Stretch stretchOf(long start, byte[] bytes) {
-        return new Seal.Stretch(start, bytes.length, Checksums.of(bytes, bytes.length));
+        return new Seal.Stretch(Checksums.EVERY_FIELD, start, bytes.length, Checksums.of(bytes, bytes.length));
     }
 
     /** The same, but only for their headers if they are pages. */
@@ -58,7 +58,8 @@ public final class Seals {
                         && (before == null || before.length() != Checksums.MAX_PART_BYTES);
                 before = part;
                 stretches.addAll((beginsAChunk ? headersIn(file::read, part) : Optional.<List<Seal.Stretch>>empty())
-                        .orElseGet(() -> List.of(new Seal.Stretch(part.field(), part.start(), part.length(), part.checksum()))));
+                        .orElseGet(() ->
+                                List.of(new Seal.Stretch(part.field(), part.start(), part.length(), part.checksum()))));
             }
             return Optional.of(new Seal(bytes, stretches));
         } catch (MissingDataException absentOrDamaged) {
