@@ -159,6 +159,7 @@
 | [Worker pools](decisions/worker-pools.md) | 2027-01-05 | decided |  |
 | [A mover that lies about its files](decisions/a-mover-that-lies-about-its-files.md) | 2027-01-06 | decided |  |
 | [A heavy table changes hands](decisions/a-heavy-table-changes-hands.md) | 2027-01-08 | in use |  |
+| [A lighter round, and a front that starts sooner](decisions/a-lighter-round-and-a-quicker-front.md) | 2027-01-08 | in use |  |
 | [A row store's writers render their own rows](decisions/writers-render-their-rows.md) | 2027-01-08 | in use |  |
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 
