@@ -1,5 +1,8 @@
 package io.fedcat.workers.load;
 
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -77,17 +80,17 @@ record Section(LoadedFile file, List<LoadedFile.Piece> pieces, String digest, bo
         return shortened(all);
     }
 
-    private static byte[] digestOf(Path path, long start, long end) throws IOException {
-        MessageDigest digest = Sha256.create();
-        try (FileChannel file = FileChannel.open(path)) {
-            InputStream in = new FileRange(file, start, end);
-            byte[] buffer = new byte[BUFFER_BYTES];
-            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
-                digest.update(buffer, 0, count);
-            }
-        }
-        return digest.digest();
-    }
+/** Two checksums of different polynomials, and the length. Unlike SHA-256, the JVM has them at full speed from its start. */
+private static byte[] digestOf(Path path, long start, long end) throws IOException {
+CRC32 one = new CRC32();
+CRC32C other = new CRC32C();
+try (FileChannel file = FileChannel.open(path)) {
+InputStream in = new FileRange(file, start, end);
+byte[] buffer = new byte[BUFFER_BYTES];
+for (int count = in.read(buffer); count > 0; count = in.read(buffer)) { one.update(buffer, 0, count); other.update(buffer, 0, count); }
+}
+return ByteBuffer.allocate(2 * Long.BYTES).putInt((int) one.getValue()).putInt((int) other.getValue()).putLong(end - start).array();
+}
 
     private static String shortened(MessageDigest digest) {
         return Base64.getEncoder().encodeToString(Arrays.copyOf(digest.digest(), DIGEST_BYTES));
