@@ -70,9 +70,9 @@ final class CsvPieces implements Pieces {
                     .toArray(ColumnType.Kind[]::new);
             return new RowSource() {
                 @Override
-                public boolean setNext(Batch.Builder batch) {
+                public int setNext(Batch.Builder batch) {
                     if (!records.advance()) {
-                        return false;
+                        return 0;
                     }
                     for (int i = 0; i < places.length; i++) {
                         String text = records.field(i);
@@ -83,11 +83,11 @@ final class CsvPieces implements Pieces {
                             column.set(batch.row(), fit(text, columns.get(places[i])));
                         }
                     }
-                    return true;
+                    return 1;
                 }
 
                 @Override
-                public String place() {
+                public String place(int rowsBack) {
                     return "line " + records.line();
                 }
 

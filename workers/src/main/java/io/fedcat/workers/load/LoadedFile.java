@@ -160,31 +160,23 @@ final class LoadedFile {
         }
 
         @Override
-        public boolean addNext(Batch.Builder batch) {
-            try {
-                if (!source.setNext(batch)) {
-                    return false;
-                }
-            } catch (CatalogException ofSyntax) {
-                throw failure("", ofSyntax);
-            } catch (IOException | UncheckedIOException | StoreException | IllegalArgumentException e) {
-                throw here(e);
-            }
-            for (int place : absent) {
-                batch.column(place).set(batch.row(), constants[place]);
-            }
-            for (int place : keys) {
-                if (batch.column(place).isNull(batch.row())) {
-                    throw here(ColumnValues.lacking(columns.get(place)));
-                }
-            }
-            long before = batch.bytes();
-            batch.endRow(Origin.UNKNOWN.source(), Origin.UNKNOWN.lane(), Origin.UNKNOWN.position(), 0);
-            if (batch.bytes() - before > RowLength.SURELY_WRITABLE_BYTES) {
-                requireWritable(batch);
-            }
-            return true;
-        }
+public boolean addNext(Batch.Builder batch) {
+int first = batch.row();
+int end = first + setNext(batch);
+for (int place : absent) { for (int row = first; row < end; row++) { batch.column(place).set(row, constants[place]); } }
+for (int place : keys) { for (int row = first; row < end; row++) {
+if (batch.column(place).isNull(row)) { throw at(end - 1 - row, ColumnValues.lacking(columns.get(place))); } } }
+long before = batch.bytes();
+batch.endRows(end - first);
+for (int row = first; row < end && batch.bytes() - before > RowLength.SURELY_WRITABLE_BYTES; row++) { requireWritable(batch, row); }
+return end > first;
+}
+
+private int setNext(Batch.Builder batch) {
+try { return source.setNext(batch);
+} catch (CatalogException ofSyntax) { throw failure("", ofSyntax);
+} catch (IOException | UncheckedIOException | StoreException | IllegalArgumentException e) { throw at(0, e); }
+}
 
         @Override
         public void close() {
@@ -195,20 +187,20 @@ final class LoadedFile {
             }
         }
 
-        private void requireWritable(Batch.Builder batch) {
+        private void requireWritable(Batch.Builder batch, int row) { if (batch.bytesOf(row, row + 1) <= RowLength.SURELY_WRITABLE_BYTES) { return; }
             List<@Nullable Object> values = new ArrayList<>();
             for (int place = 0; place < columns.size(); place++) {
-                values.add(batch.column(place).get(batch.row() - 1));
+                values.add(batch.column(place).get(row));
             }
             try {
                 RowLength.requireWritable(values);
             } catch (CatalogException e) {
-                throw here(e);
+                throw at(batch.row() - 1 - row, e);
             }
         }
 
-        private CatalogException here(Exception cause) {
-            return failure("in " + source.place() + ": ", cause);
+        private CatalogException at(int rowsBack, Exception cause) {
+            return failure("in " + source.place(rowsBack) + ": ", cause);
         }
     }
 }

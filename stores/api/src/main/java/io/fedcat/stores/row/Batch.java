@@ -266,14 +266,30 @@ public final class Batch {
             originLanes[size] = originLane;
             originPositions[size] = originPosition;
             positions[size] = position;
-            bytes += BYTES_PER_ROW;
-            for (BatchColumn column : columns) {
-                bytes += BYTES_PER_VALUE + column.lengthAt(size);
-            }
+            bytes += bytesOf(size, size + 1);
             size++;
         }
 
-        /** @param row with a value, or null, for each column */
+        /** Ends some rows that have no origin yet. */
+public void endRows(int count) {
+Arrays.fill(originSources, size, size + count, Origin.UNKNOWN.source());
+Arrays.fill(originLanes, size, size + count, Origin.UNKNOWN.lane());
+Arrays.fill(originPositions, size, size + count, Origin.UNKNOWN.position());
+bytes += bytesOf(size, size + count);
+size += count;
+}
+
+/** What some rows that have been set take. */
+public long bytesOf(int from, int to) {
+long sum = (to - from) * (BYTES_PER_ROW + (long) BYTES_PER_VALUE * columns.length);
+for (BatchColumn column : columns) { sum += column.lengthOf(from, to); }
+return sum;
+}
+
+/** How many more rows can be set. */
+public int room() { return positions.length - size; }
+
+/** @param row with a value, or null, for each column */
         public void add(Row row) {
             for (int i = 0; i < columns.length; i++) {
                 columns[i].set(size, row.get(i));

@@ -102,8 +102,8 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, Nest
     /** Sets a row to one of another column of the same type. */
     abstract void copy(int row, BatchColumn from, int theirs);
 
-    /** The bytes that a row takes beyond its fixed place. */
-    abstract int lengthAt(int row);
+    /** The bytes that some rows take beyond their fixed places. */
+abstract long lengthOf(int from, int to);
 
     abstract long heapBytes();
 

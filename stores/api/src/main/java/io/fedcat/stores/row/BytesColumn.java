@@ -64,7 +64,12 @@ public final class BytesColumn extends BatchColumn {
         System.arraycopy(bytes, offset, data, start, length);
     }
 
-    /** Sets a UUID or a long decimal. */
+    /** Says that about so many bytes will be set from a row on, which spares growing step by step. */
+public void expect(int row, long bytes) {
+if (offsets[row] + bytes > data.length) { data = Arrays.copyOf(data, Math.toIntExact(Math.max(offsets[row] + bytes, data.length * 3L / 2))); }
+}
+
+/** Sets a UUID or a long decimal. */
     public void setHalves(int row, long high, long low) {
         int start = reserve(row, FIXED_LENGTH);
         LONGS.set(data, start, Long.reverseBytes(high));
@@ -160,8 +165,7 @@ public final class BytesColumn extends BatchColumn {
     }
 
     @Override
-    int lengthAt(int row) {
-        return length(row);
+    long lengthOf(int from, int to) { return offsets[to] - offsets[from];
     }
 
     @Override

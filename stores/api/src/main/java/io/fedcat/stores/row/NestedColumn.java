@@ -174,13 +174,8 @@ public final class NestedColumn extends BatchColumn {
     }
 
     @Override
-    int lengthAt(int row) {
-        int length = 0;
-        for (BatchColumn child : children) {
-            for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
-                length += BYTES_PER_ENTRY + child.lengthAt(entry);
-            }
-        }
+public long lengthOf(int from, int to) { long length = 0;
+for (BatchColumn child : children) { length += (long) BYTES_PER_ENTRY * (offsets[to] - offsets[from]) + child.lengthOf(offsets[from], offsets[to]); }
         return length;
     }
 

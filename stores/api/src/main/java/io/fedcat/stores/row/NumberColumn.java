@@ -28,8 +28,8 @@ public final class NumberColumn extends BatchColumn {
 
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final int NANOS_PER_MICRO = 1000;
-    private static final long FIRST_MICROS = microsOf(Values.FIRST_INSTANT);
-    private static final long LAST_MICROS = microsOf(Values.LAST_INSTANT);
+    public static final long FIRST_MICROS = microsOf(Values.FIRST_INSTANT);
+    public static final long LAST_MICROS = microsOf(Values.LAST_INSTANT);
 
     private final long[] bits;
 
@@ -81,12 +81,6 @@ public final class NumberColumn extends BatchColumn {
                 : micros >= FIRST_MICROS && micros <= LAST_MICROS;
     }
 
-    /** Sets a date, if it lies in the years that a column can have. */
-    public boolean trySetDays(int row, long days) {
-        setBits(row, days);
-        return days >= FIRST_MICROS / MICROS_PER_DAY && days <= LAST_MICROS / MICROS_PER_DAY;
-    }
-
     @Override
     public void setNull(int row) {
         bits[row] = 0;
@@ -123,7 +117,7 @@ public final class NumberColumn extends BatchColumn {
     }
 
     @Override
-    int lengthAt(int row) {
+    long lengthOf(int from, int to) {
         return 0;
     }
 

@@ -17,7 +17,23 @@ interface StoredShortcut {
 
     boolean trySet(ChunkDecoder chunk, BatchColumn column, int row);
 
-    static StoredShortcut of(SchemaElement leaf, ColumnType type) {
+    /** See {@link FieldDecoder.Setter#setMany}. */
+default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return from; }
+
+/** For numbers that a column holds as they are stored, if they lie in a range. */
+record Within(long least, long most) implements StoredShortcut {
+@Override public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) { return chunk.number() >= least && chunk.number() <= most && set(column, row, chunk.number()); }
+
+@Override public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return chunk.copyNumbers((NumberColumn) column, from, to, least, most); }
+}
+
+record Text() implements StoredShortcut {
+@Override public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) { return ((BytesColumn) column).trySetAscii(row, chunk.array(), chunk.start(), chunk.length()); }
+
+@Override public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return chunk.copyAscii((BytesColumn) column, from, to); }
+}
+
+static StoredShortcut of(SchemaElement leaf, ColumnType type) {
         LogicalType logical = new PhysicalValues(leaf).annotation();
         Type stored = leaf.getType();
         Kind kind = type.kind();
@@ -30,25 +46,25 @@ interface StoredShortcut {
             return ofWhole(kind, logical.getINTEGER().isSigned);
         }
         if (isWhole && logical.isSetDATE() && kind == Kind.DATE) {
-            return (chunk, column, row) -> ((NumberColumn) column).trySetDays(row, chunk.number());
+            return new Within(NumberColumn.FIRST_MICROS / NumberColumn.MICROS_PER_DAY, NumberColumn.LAST_MICROS / NumberColumn.MICROS_PER_DAY);
         }
         if (isWhole && logical.isSetTIME() && kind == Kind.TIME) {
-            return ofTime(logical.getTIME().unit);
+            return ofTime(logical.getTIME().unit, kind);
         }
         if (isWhole
                 && logical.isSetTIMESTAMP()
                 && kind == (logical.getTIMESTAMP().isAdjustedToUTC ? Kind.TIMESTAMPTZ : Kind.TIMESTAMP)) {
-            return ofTime(logical.getTIMESTAMP().unit);
+            return ofTime(logical.getTIMESTAMP().unit, kind);
         }
         if (logical.isSetDECIMAL() && kind == Kind.DECIMAL && (isWhole || isBytes)) {
-            int scale = logical.getDECIMAL().scale;
+            int scale = logical.getDECIMAL().scale; if (isWhole && scale == type.scale() && BatchColumn.holdsNumbers(type)) {
+long most = BigInteger.TEN.pow(type.precision()).longValueExact() - 1; return new Within(-most, most); }
             return isWhole
                     ? (chunk, column, row) -> column.trySetDecimal(row, chunk.number(), scale)
                     : ofDecimalBytes(scale, type);
         }
         if (isBytes && kind == Kind.STRING && (logical.isSetSTRING() || logical.isSetENUM() || logical.isSetJSON())) {
-            return (chunk, column, row) ->
-                    ((BytesColumn) column).trySetAscii(row, chunk.array(), chunk.start(), chunk.length());
+            return new Text();
         }
         return isBytes && kind == Kind.UUID && logical.isSetUUID()
                 ? (chunk, column, row) -> chunk.length() == 2 * Long.BYTES && setBytes(chunk, column, row)
@@ -56,13 +72,13 @@ interface StoredShortcut {
     }
 
     private static StoredShortcut ofPlain(Type stored, Kind kind) {
-        StoredShortcut same = (chunk, column, row) -> set(column, row, chunk.number());
+        StoredShortcut same = new Within(Long.MIN_VALUE, Long.MAX_VALUE);
         StoredShortcut widened = (chunk, column, row) ->
                 set(column, row, Double.doubleToRawLongBits(Float.intBitsToFloat((int) chunk.number())));
         return switch (stored) {
             case BOOLEAN ->
                 kind == Kind.BOOLEAN
-                        ? (chunk, column, row) -> chunk.number() <= 1 && set(column, row, chunk.number())
+                        ? new Within(0, 1)
                         : NONE;
             case INT32, INT64 -> ofWhole(kind, true);
             case FLOAT -> kind == Kind.FLOAT ? same : kind == Kind.DOUBLE ? widened : NONE;
@@ -78,16 +94,15 @@ interface StoredShortcut {
         }
         long most = kind == Kind.INT ? Integer.MAX_VALUE : Long.MAX_VALUE;
         long least = isSigned ? -most - 1 : 0;
-        return (chunk, column, row) ->
-                chunk.number() >= least && chunk.number() <= most && set(column, row, chunk.number());
+        return new Within(least, most);
     }
 
-    private static StoredShortcut ofTime(TimeUnit unit) {
+    private static StoredShortcut ofTime(TimeUnit unit, Kind kind) {
         return switch (PhysicalValues.unitOf(unit)) {
             case MILLIS ->
                 (chunk, column, row) -> chunk.number() * 1000 / 1000 == chunk.number()
                         && ((NumberColumn) column).trySetMicros(row, chunk.number() * 1000);
-            case MICROS -> (chunk, column, row) -> ((NumberColumn) column).trySetMicros(row, chunk.number());
+            case MICROS -> kind == Kind.TIME ? new Within(0, NumberColumn.MICROS_PER_DAY - 1) : new Within(NumberColumn.FIRST_MICROS, NumberColumn.LAST_MICROS);
             default ->
                 (chunk, column, row) ->
                         chunk.number() % 1000 == 0 && ((NumberColumn) column).trySetMicros(row, chunk.number() / 1000);
