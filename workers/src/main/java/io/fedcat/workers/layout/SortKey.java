@@ -57,12 +57,7 @@ final class SortKey {
         if (column instanceof NumberColumn numbers) {
             return transformed(numbers.bits(row), word);
         }
-        BytesColumn bytes = (BytesColumn) column;
-        long value = 0;
-        for (int i = word.offset; i < word.offset + Long.BYTES; i++) {
-            value = value << Byte.SIZE
-                    | (i < bytes.length(row) ? Byte.toUnsignedLong(bytes.data()[bytes.offset(row) + i]) : 0);
-        }
+long value = ((BytesColumn) column).eightBytes(row, word.offset);
         return word.kind == ColumnType.Kind.DECIMAL && word.offset == 0 ? value : value ^ Long.MIN_VALUE;
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.workers.layout;
 
+import io.fedcat.stores.row.Gathering;
+import java.util.Arrays;
 import io.fedcat.stores.row.Batch;
 import java.util.BitSet;
 import java.util.List;
@@ -9,17 +11,17 @@ final class SortedRows {
     private static final int FEW = 48;
 
     private final SortKey key;
-    private final Batch[] batches;
+    private final Gathering batches;
     private final int[] order;
     private final int[] otherOrder;
     private final long[] words;
     private final long[] otherWords;
     private final BitSet beginsPartition = new BitSet();
 
-    /** @param references the rows to sort, as {@link Batch#reference} names them. The array is changed. */
+    /** @param references the rows to sort, as {@link Gathering#reference} names them. The array is changed. */
     SortedRows(SortKey key, List<Batch> batches, int[] references) {
         this.key = key;
-        this.batches = batches.toArray(Batch[]::new);
+        this.batches = new Gathering(batches);
         this.order = references;
         this.otherOrder = new int[order.length];
         this.words = new long[order.length];
@@ -38,11 +40,11 @@ final class SortedRows {
     }
 
     long[] partitionOf(int row) {
-        return key.partitionOf(batches[order[row] / Batch.MAX_ROWS], order[row] % Batch.MAX_ROWS);
+        return key.partitionOf(batches.batchOf(order[row]), Gathering.rowOf(order[row]));
     }
 
     Batch slice(int from, int to) {
-        return Batch.gathered(batches, order, from, to);
+        return batches.of(Arrays.copyOfRange(order, from, to));
     }
 
     /** The rows agree in all earlier words. */
@@ -57,7 +59,7 @@ final class SortedRows {
         long most = Long.MIN_VALUE;
         boolean isSorted = true;
         for (int i = from; i < to; i++) {
-            words[i] = key.word(word, batches[order[i] / Batch.MAX_ROWS], order[i] % Batch.MAX_ROWS);
+            words[i] = key.word(word, batches.batchOf(order[i]), Gathering.rowOf(order[i]));
             isSorted &= words[i] >= most;
             least = Math.min(least, words[i]);
             most = Math.max(most, words[i]);

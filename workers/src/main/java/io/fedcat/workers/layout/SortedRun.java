@@ -1,5 +1,6 @@
 package io.fedcat.workers.layout;
 
+import io.fedcat.stores.row.Gathering;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.ColumnType;
@@ -107,7 +108,7 @@ final class SortedRun {
                 boolean isMostlyOthers = 2 * (endRow - firstRow) < batch.size();
                 int dropped = isMostlyOthers ? firstRow : 0;
                 for (int row = firstRow; row < endRow; row++) {
-                    references.accept(Batch.reference(batches.size(), row - dropped));
+                    references.accept(Gathering.reference(batches.size(), row - dropped));
                 }
                 batches.add(isMostlyOthers ? batch.filter(row -> row >= firstRow && row < endRow) : batch);
             }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.layout;
 
+import io.fedcat.stores.row.Gathering;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.RowLayout;
@@ -88,7 +89,7 @@ public final class Sorter implements AutoCloseable {
                 long held = 0;
                 for (; batch != null && held < runBytes; batch = reader.next()) {
                     for (int row = 0; row < batch.size(); row++) {
-                        references.add(Batch.reference(run.size(), row));
+                        references.add(Gathering.reference(run.size(), row));
                     }
                     run.add(batch);
                     held += batch.heapBytes();

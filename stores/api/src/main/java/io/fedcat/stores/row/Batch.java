@@ -34,7 +34,7 @@ public final class Batch {
     private final long[] originPositions;
     private final long[] positions;
 
-    private Batch(
+    Batch(
             int size,
             List<BatchColumn> columns,
             String[] originSources,
@@ -78,7 +78,9 @@ public final class Batch {
         return new Origin(originSources[row], originLanes[row], originPositions[row]);
     }
 
-    public long position(int row) {
+    boolean hasOrigins() { return Arrays.stream(originPositions, 0, size).max().orElse(Origin.UNKNOWN.position()) != Origin.UNKNOWN.position(); }
+
+public long position(int row) {
         return positions[row];
     }
 
@@ -153,34 +155,6 @@ public final class Batch {
             some.endRow(originSources[row], originLanes[row], originPositions[row], positions[row]);
         }
         return some.build();
-    }
-
-    /** Names a row of one of several batches, for {@link #gathered}. */
-    public static int reference(int batch, int row) {
-        return batch * MAX_ROWS + row;
-    }
-
-    /** The rows that {@code references[from]} and those after it, before {@code to}, name. They must fit one batch. */
-    public static Batch gathered(Batch[] batches, int[] references, int from, int to) {
-        int rows = to - from;
-        Batch[] theirs = new Batch[rows];
-        Arrays.setAll(theirs, row -> batches[references[from + row] / MAX_ROWS]);
-        Builder into = new Builder(
-                rows, batches[0].columns.stream().map(BatchColumn::type).toList(), Long.MAX_VALUE);
-        for (int i = 0; i < into.columns.length; i++) {
-            BatchColumn column = into.columns[i];
-            for (int row = 0; row < rows; row++) {
-                column.copy(row, theirs[row].columns.get(i), references[from + row] % MAX_ROWS);
-            }
-        }
-        for (int row = 0; row < rows; row++) {
-            int own = references[from + row] % MAX_ROWS;
-            into.originSources[row] = theirs[row].originSources[own];
-            into.originLanes[row] = theirs[row].originLanes[own];
-            into.originPositions[row] = theirs[row].originPositions[own];
-        }
-        into.size = rows;
-        return into.build();
     }
 
     /** Writes the rows and their origins, for {@link #read} in this process. They take no more than {@link #heapBytes}. */

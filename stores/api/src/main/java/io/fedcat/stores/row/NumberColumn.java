@@ -116,7 +116,11 @@ public final class NumberColumn extends BatchColumn {
         nulls[row] = from.nulls[theirs];
     }
 
-    @Override
+    @Override void gather(BatchColumn[] byBatch, int[] references) {
+for (int row = 0; row < references.length; row++) { bits[row] = ((NumberColumn) Gathering.columnOf(byBatch, references[row])).bits[Gathering.rowOf(references[row])]; }
+}
+
+@Override
     long lengthOf(int from, int to) {
         return 0;
     }
