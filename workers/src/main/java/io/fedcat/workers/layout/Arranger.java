@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class Arranger {
     private static final int THREAD_COUNT =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
-    private static final Executor THREADS = new SharedThreads("fedcat-arrange", THREAD_COUNT);
+    private static final SideBySide THREADS = new SideBySide("fedcat-arrange", THREAD_COUNT);
 
     private final FileStore store;
     private final RowLayout layout;
@@ -60,8 +60,7 @@ public final class Arranger {
         };
         NewFiles into = store.newFiles(token, all, layout);
         List<String> written = new ArrayList<>(split(plan.toSplit(), into, targetBytes, stepping));
-        written.addAll(SideBySide.map(
-                plan.toMerge().size(), THREADS, group -> merge(plan.toMerge().get(group), into, stepping)));
+        written.addAll(THREADS.map(plan.toMerge().size(), group -> merge(plan.toMerge().get(group), into, stepping)));
         return Optional.of(into.replacing(base, plan.replaced(), written));
     }
 
@@ -69,15 +68,11 @@ public final class Arranger {
         long stored = Math.max(1, ArrangingPlan.bytesOf(files));
         List<List<DataFile>> shares = Slices.of(files, DataFile::bytes, stored / THREAD_COUNT + 1);
         try (Sorter sorter = new Sorter(layout, all.columns())) {
-            SideBySide.run(
-                    shares.size(),
-                    THREADS,
+            THREADS.run(shares.size(),
                     share -> sorter.add(share, rowsOf(shares.get(share)).map(stepping)));
             List<Supplier<BatchReader>> parts =
                     sorter.files(1 + (long) ((double) sorter.bytes() / (double) stored * (double) targetBytes));
-            return SideBySide.map(
-                    parts.size(),
-                    THREADS,
+            return THREADS.map(parts.size(),
                     part -> into.write(parts.get(part).get().map(stepping)));
         }
     }

@@ -47,15 +47,15 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/backfills.md.
  */
 public final class Load {
-    private static final long HEAP_PER_THREAD = 384 << 20;
+    private static final long HEAP_PER_THREAD = 256 << 20;
 
     /** In a small heap, what a thread holds is a share of it. */
     private static final int THREADS_IN_ANY_HEAP = 4;
 
-    static final int THREAD_COUNT = (int) Math.min(
+    private static final int THREAD_COUNT = (int) Math.min(
             Runtime.getRuntime().availableProcessors(),
             Math.max(THREADS_IN_ANY_HEAP, Runtime.getRuntime().maxMemory() / HEAP_PER_THREAD));
-    static final Executor THREADS = new SharedThreads("fedcat-load", THREAD_COUNT);
+    static final SideBySide THREADS = new SideBySide("fedcat-load", THREAD_COUNT);
 
     /** They bound the local disk that a load takes, and how long corrections and statements wait for its edit claim. */
     private static final int SECTIONS_PER_COMMIT = 8;
@@ -161,7 +161,7 @@ public final class Load {
         ParquetFiles parquet = ParquetFiles.load();
         List<Section> all = new ArrayList<>();
         Map<String, Integer> copies = new HashMap<>();
-        SideBySide.map(files.size(), THREADS, number -> {
+        THREADS.map(files.size(), number -> {
                     LoadedFile file = new LoadedFile(files.get(number), options.format(), parquet);
                     file.requireColumnsOf(schema);
                     return Section.of(file, options.sectionWeight());
@@ -232,6 +232,6 @@ public final class Load {
                         ? firstPosition
                         : positions[file - 1] + staged.get(file - 1).rows());
         return into.manifestOf(
-                SideBySide.map(staged.size(), THREADS, file -> into.copyNumbered(staged.get(file), positions[file])));
+                THREADS.map(staged.size(), file -> into.copyNumbered(staged.get(file), positions[file])));
     }
 }

@@ -56,9 +56,7 @@ final class Staging implements AutoCloseable {
         }
         try (Sorter sorter = new Sorter(layout, table.schema().columns())) {
             List<Supplier<BatchReader>> shares = sharesOf(pieces, weight, done -> onProgress.accept(done / 2));
-            SideBySide.run(
-                    shares.size(),
-                    Load.THREADS,
+            Load.THREADS.run(shares.size(),
                     share -> sorter.add(share, shares.get(share).get()));
             List<Supplier<BatchReader>> files = sorter.files(fileBytes(sorter.bytes()));
             return write(files.stream()
@@ -81,7 +79,7 @@ final class Staging implements AutoCloseable {
     }
 
     private List<DataFile> write(List<Supplier<BatchReader>> files) {
-        return SideBySide.map(files.size(), Load.THREADS, file -> {
+        return Load.THREADS.map(files.size(), file -> {
                     try (BatchReader rows = files.get(file).get()) {
                         return parquet.stage(directory, columns, rows);
                     }
@@ -104,7 +102,7 @@ final class Staging implements AutoCloseable {
 
     /** Two files for each thread, so that they end at about the same time. */
     private static long fileBytes(long total) {
-        return Math.max(LEAST_FILE_BYTES, Math.min(MOST_FILE_BYTES, total / (2L * Load.THREAD_COUNT) + 1));
+        return Math.max(LEAST_FILE_BYTES, Math.min(MOST_FILE_BYTES, total / (2L * Load.THREADS.count()) + 1));
     }
 
     @Override

@@ -11,30 +11,35 @@ import java.util.function.IntFunction;
 
 /** Runs the parts of one thread's work on others. Each part that ends counts as that thread's progress. */
 public final class SideBySide {
-    private SideBySide() {}
+private final int count;
+private final Executor threads;
 
-    /** As {@link #map}, for work without a result. */
-    public static void run(int parts, Executor threads, IntConsumer work) {
-        List<Integer> unused = map(parts, threads, part -> {
-            work.accept(part);
-            return part;
-        });
-    }
+/** All callers share so many threads. */
+public SideBySide(String name, int count) {
+this.count = count;
+this.threads = new SharedThreads(name, count);
+}
 
-    /** Returns the results in order, or throws the first part's failure, once nothing runs any more. No part begins after one has failed. */
-    public static <T> List<T> map(int parts, Executor threads, IntFunction<T> work) {
-        Activity activity = Activity.ofThisThread();
-        AtomicBoolean failed = new AtomicBoolean();
-        List<CompletableFuture<T>> results = new ArrayList<>();
-        while (results.size() < parts && !failed.get()) {
-            int part = results.size();
-            results.add(CompletableFuture.supplyAsync(() -> work.apply(part), parts == 1 ? Runnable::run : threads)
-                    .whenComplete((result, failure) -> {
-                        activity.step();
-                        failed.compareAndSet(false, failure != null);
-                    }));
-        }
-        results.forEach(result -> result.handle((value, failure) -> true).join());
-        return results.stream().map(Futures::await).toList();
-    }
+public int count() { return count; }
+
+/** Returns once nothing runs any more, and throws the first part's failure. No part begins after one has failed. */
+public void run(int parts, IntConsumer work) {
+Activity activity = Activity.ofThisThread();
+AtomicInteger next = new AtomicInteger();
+NavigableMap<Integer, CompletableFuture<Void>> failed = new ConcurrentSkipListMap<>();
+Runnable taking = () -> IntStream.generate(() -> failed.isEmpty() ? next.getAndIncrement() : parts).takeWhile(part -> part < parts).forEach(part -> {
+CompletableFuture<Void> done = CompletableFuture.runAsync(() -> work.accept(part), Runnable::run);
+if (done.isCompletedExceptionally()) { failed.put(part, done); }
+activity.step();
+});
+Stream.generate(() -> CompletableFuture.runAsync(taking, threads)).limit(Math.min(count, parts)).toList().forEach(Futures::await);
+failed.values().forEach(Futures::await);
+}
+
+/** As {@link #run}, with the results in order. */
+public <T> List<T> map(int parts, IntFunction<T> work) {
+Map<Integer, T> results = new ConcurrentSkipListMap<>();
+run(parts, part -> results.put(part, work.apply(part)));
+return List.copyOf(results.values());
+}
 }

@@ -20,7 +20,10 @@ final class Spool implements AutoCloseable {
     private static final long MAX_HEAP_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    private final FileIO io;
+    /** A file for the local disk gains nothing by waiting. */
+private static final long LOCAL_HEAP_BYTES = 4 << 20;
+
+private final FileIO io;
     private final String location;
     private final LocalCopies local;
     private final List<byte[]> held = new ArrayList<>();
@@ -42,7 +45,7 @@ final class Spool implements AutoCloseable {
         held.add(bytes);
         size += bytes.length;
         try {
-            if (size - onDisk > MAX_HEAP_BYTES) {
+            if (size - onDisk > (LocalCopies.isUsedInPlace(location) ? Math.min(MAX_HEAP_BYTES, LOCAL_HEAP_BYTES) : MAX_HEAP_BYTES)) {
                 spill();
             }
         } catch (IOException e) {
