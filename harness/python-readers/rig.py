@@ -15,12 +15,14 @@ from pathlib import Path
 from typing import Any
 
 import fedcat
+from pyiceberg.avro.codecs import KNOWN_CODECS
 from pyiceberg.catalog import load_catalog
 from pyiceberg.catalog.sql import SqlCatalog
 
 FEDCAT = os.environ.get("FEDCAT", str(Path(__file__).resolve().parents[2] / "bin/fedcat"))
 PATIENCE_S = 240
 Row = dict[str, Any]
+del KNOWN_CODECS["snappy"]  # PyIceberg comes without it.
 
 
 def until(condition: Callable[[], object], what: str) -> None:

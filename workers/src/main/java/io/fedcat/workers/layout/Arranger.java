@@ -8,7 +8,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.NewFiles;
-import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
@@ -18,7 +17,6 @@ import io.fedcat.workers.turn.SideBySide;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -60,7 +58,8 @@ public final class Arranger {
         };
         NewFiles into = store.newFiles(token, all, layout);
         List<String> written = new ArrayList<>(split(plan.toSplit(), into, targetBytes, stepping));
-        written.addAll(THREADS.map(plan.toMerge().size(), group -> merge(plan.toMerge().get(group), into, stepping)));
+        written.addAll(
+                THREADS.map(plan.toMerge().size(), group -> merge(plan.toMerge().get(group), into, stepping)));
         return Optional.of(into.replacing(base, plan.replaced(), written));
     }
 
@@ -68,12 +67,13 @@ public final class Arranger {
         long stored = Math.max(1, ArrangingPlan.bytesOf(files));
         List<List<DataFile>> shares = Slices.of(files, DataFile::bytes, stored / THREAD_COUNT + 1);
         try (Sorter sorter = new Sorter(layout, all.columns())) {
-            THREADS.run(shares.size(),
+            THREADS.run(
+                    shares.size(),
                     share -> sorter.add(share, rowsOf(shares.get(share)).map(stepping)));
             List<Supplier<BatchReader>> parts =
                     sorter.files(1 + (long) ((double) sorter.bytes() / (double) stored * (double) targetBytes));
-            return THREADS.map(parts.size(),
-                    part -> into.write(parts.get(part).get().map(stepping)));
+            return THREADS.map(
+                    parts.size(), part -> into.write(parts.get(part).get().map(stepping)));
         }
     }
 

@@ -57,7 +57,7 @@ final class SortKey {
         if (column instanceof NumberColumn numbers) {
             return transformed(numbers.bits(row), word);
         }
-long value = ((BytesColumn) column).eightBytes(row, word.offset);
+        long value = ((BytesColumn) column).eightBytes(row, word.offset);
         return word.kind == ColumnType.Kind.DECIMAL && word.offset == 0 ? value : value ^ Long.MIN_VALUE;
     }
 

@@ -1,8 +1,8 @@
 package io.fedcat.workers.layout;
 
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Gathering;
 import java.util.Arrays;
-import io.fedcat.stores.row.Batch;
 import java.util.BitSet;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.fedcat.workers.layout;
 
-import io.fedcat.stores.row.Gathering;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.disk.FileRange;
 import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.Gathering;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.fedcat.workers.layout;
 
-import io.fedcat.stores.row.Gathering;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.RowLayout;
@@ -11,6 +10,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Gathering;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

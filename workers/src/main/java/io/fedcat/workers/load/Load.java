@@ -15,7 +15,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.ParquetFiles;
-import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
@@ -36,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +159,8 @@ public final class Load {
         ParquetFiles parquet = ParquetFiles.load();
         List<Section> all = new ArrayList<>();
         Map<String, Integer> copies = new HashMap<>();
-        THREADS.map(files.size(), number -> {
+        THREADS
+                .map(files.size(), number -> {
                     LoadedFile file = new LoadedFile(files.get(number), options.format(), parquet);
                     file.requireColumnsOf(schema);
                     return Section.of(file, options.sectionWeight());

@@ -10,7 +10,6 @@ import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.RowSource;
 import io.fedcat.workers.input.ColumnValues;
@@ -160,23 +159,38 @@ final class LoadedFile {
         }
 
         @Override
-public boolean addNext(Batch.Builder batch) {
-int first = batch.row();
-int end = first + setNext(batch);
-for (int place : absent) { for (int row = first; row < end; row++) { batch.column(place).set(row, constants[place]); } }
-for (int place : keys) { for (int row = first; row < end; row++) {
-if (batch.column(place).isNull(row)) { throw at(end - 1 - row, ColumnValues.lacking(columns.get(place))); } } }
-long before = batch.bytes();
-batch.endRows(end - first);
-for (int row = first; row < end && batch.bytes() - before > RowLength.SURELY_WRITABLE_BYTES; row++) { requireWritable(batch, row); }
-return end > first;
-}
+        public boolean addNext(Batch.Builder batch) {
+            int first = batch.row();
+            int end = first + setNext(batch);
+            for (int place : absent) {
+                for (int row = first; row < end; row++) {
+                    batch.column(place).set(row, constants[place]);
+                }
+            }
+            for (int place : keys) {
+                for (int row = first; row < end; row++) {
+                    if (batch.column(place).isNull(row)) {
+                        throw at(end - 1 - row, ColumnValues.lacking(columns.get(place)));
+                    }
+                }
+            }
+            long before = batch.bytes();
+            batch.endRows(end - first);
+            for (int row = first; row < end && batch.bytes() - before > RowLength.SURELY_WRITABLE_BYTES; row++) {
+                requireWritable(batch, row);
+            }
+            return end > first;
+        }
 
-private int setNext(Batch.Builder batch) {
-try { return source.setNext(batch);
-} catch (CatalogException ofSyntax) { throw failure("", ofSyntax);
-} catch (IOException | UncheckedIOException | StoreException | IllegalArgumentException e) { throw at(0, e); }
-}
+        private int setNext(Batch.Builder batch) {
+            try {
+                return source.setNext(batch);
+            } catch (CatalogException ofSyntax) {
+                throw failure("", ofSyntax);
+            } catch (IOException | UncheckedIOException | StoreException | IllegalArgumentException e) {
+                throw at(0, e);
+            }
+        }
 
         @Override
         public void close() {
@@ -187,7 +201,10 @@ try { return source.setNext(batch);
             }
         }
 
-        private void requireWritable(Batch.Builder batch, int row) { if (batch.bytesOf(row, row + 1) <= RowLength.SURELY_WRITABLE_BYTES) { return; }
+        private void requireWritable(Batch.Builder batch, int row) {
+            if (batch.bytesOf(row, row + 1) <= RowLength.SURELY_WRITABLE_BYTES) {
+                return;
+            }
             List<@Nullable Object> values = new ArrayList<>();
             for (int place = 0; place < columns.size(); place++) {
                 values.add(batch.column(place).get(row));

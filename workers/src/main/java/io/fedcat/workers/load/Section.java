@@ -1,8 +1,5 @@
 package io.fedcat.workers.load;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +7,7 @@ import io.fedcat.stores.Sha256;
 import io.fedcat.stores.disk.FileRange;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -18,6 +16,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /**
  * Consecutive pieces of a file, which are saved together. All but the largest files are one section.
@@ -80,17 +80,24 @@ record Section(LoadedFile file, List<LoadedFile.Piece> pieces, String digest, bo
         return shortened(all);
     }
 
-/** Two checksums of different polynomials, and the length. Unlike SHA-256, the JVM has them at full speed from its start. */
-private static byte[] digestOf(Path path, long start, long end) throws IOException {
-CRC32 one = new CRC32();
-CRC32C other = new CRC32C();
-try (FileChannel file = FileChannel.open(path)) {
-InputStream in = new FileRange(file, start, end);
-byte[] buffer = new byte[BUFFER_BYTES];
-for (int count = in.read(buffer); count > 0; count = in.read(buffer)) { one.update(buffer, 0, count); other.update(buffer, 0, count); }
-}
-return ByteBuffer.allocate(2 * Long.BYTES).putInt((int) one.getValue()).putInt((int) other.getValue()).putLong(end - start).array();
-}
+    /** Two checksums of different polynomials, and the length. Unlike SHA-256, the JVM has them at full speed from its start. */
+    private static byte[] digestOf(Path path, long start, long end) throws IOException {
+        CRC32 one = new CRC32();
+        CRC32C other = new CRC32C();
+        try (FileChannel file = FileChannel.open(path)) {
+            InputStream in = new FileRange(file, start, end);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
+                one.update(buffer, 0, count);
+                other.update(buffer, 0, count);
+            }
+        }
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .putInt((int) one.getValue())
+                .putInt((int) other.getValue())
+                .putLong(end - start)
+                .array();
+    }
 
     private static String shortened(MessageDigest digest) {
         return Base64.getEncoder().encodeToString(Arrays.copyOf(digest.digest(), DIGEST_BYTES));

@@ -11,7 +11,6 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.layout.Sorter;
-import io.fedcat.workers.turn.SideBySide;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,8 +55,8 @@ final class Staging implements AutoCloseable {
         }
         try (Sorter sorter = new Sorter(layout, table.schema().columns())) {
             List<Supplier<BatchReader>> shares = sharesOf(pieces, weight, done -> onProgress.accept(done / 2));
-            Load.THREADS.run(shares.size(),
-                    share -> sorter.add(share, shares.get(share).get()));
+            Load.THREADS.run(
+                    shares.size(), share -> sorter.add(share, shares.get(share).get()));
             List<Supplier<BatchReader>> files = sorter.files(fileBytes(sorter.bytes()));
             return write(files.stream()
                     .<Supplier<BatchReader>>map(file ->
@@ -79,7 +78,8 @@ final class Staging implements AutoCloseable {
     }
 
     private List<DataFile> write(List<Supplier<BatchReader>> files) {
-        return Load.THREADS.map(files.size(), file -> {
+        return Load.THREADS
+                .map(files.size(), file -> {
                     try (BatchReader rows = files.get(file).get()) {
                         return parquet.stage(directory, columns, rows);
                     }

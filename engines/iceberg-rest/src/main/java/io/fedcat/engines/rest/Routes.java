@@ -146,7 +146,8 @@ final class Routes implements Handler<HttpServerRequest> {
             throw ErrorCode.MALFORMED.exception(
                     "expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
         }
-        return new Dialect(agent.contains("PyIceberg"), isOldJava, format == null ? isRecent : format.equals("3"));
+        boolean isPython = agent.contains("PyIceberg");
+        return new Dialect(isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython);
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */

@@ -78,9 +78,12 @@ public final class Batch {
         return new Origin(originSources[row], originLanes[row], originPositions[row]);
     }
 
-    boolean hasOrigins() { return Arrays.stream(originPositions, 0, size).max().orElse(Origin.UNKNOWN.position()) != Origin.UNKNOWN.position(); }
+    boolean hasOrigins() {
+        return Arrays.stream(originPositions, 0, size).max().orElse(Origin.UNKNOWN.position())
+                != Origin.UNKNOWN.position();
+    }
 
-public long position(int row) {
+    public long position(int row) {
         return positions[row];
     }
 
@@ -245,25 +248,29 @@ public long position(int row) {
         }
 
         /** Ends some rows that have no origin yet. */
-public void endRows(int count) {
-Arrays.fill(originSources, size, size + count, Origin.UNKNOWN.source());
-Arrays.fill(originLanes, size, size + count, Origin.UNKNOWN.lane());
-Arrays.fill(originPositions, size, size + count, Origin.UNKNOWN.position());
-bytes += bytesOf(size, size + count);
-size += count;
-}
+        public void endRows(int count) {
+            Arrays.fill(originSources, size, size + count, Origin.UNKNOWN.source());
+            Arrays.fill(originLanes, size, size + count, Origin.UNKNOWN.lane());
+            Arrays.fill(originPositions, size, size + count, Origin.UNKNOWN.position());
+            bytes += bytesOf(size, size + count);
+            size += count;
+        }
 
-/** What some rows that have been set take. */
-public long bytesOf(int from, int to) {
-long sum = (to - from) * (BYTES_PER_ROW + (long) BYTES_PER_VALUE * columns.length);
-for (BatchColumn column : columns) { sum += column.lengthOf(from, to); }
-return sum;
-}
+        /** What some rows that have been set take. */
+        public long bytesOf(int from, int to) {
+            long sum = (to - from) * (BYTES_PER_ROW + (long) BYTES_PER_VALUE * columns.length);
+            for (BatchColumn column : columns) {
+                sum += column.lengthOf(from, to);
+            }
+            return sum;
+        }
 
-/** How many more rows can be set. */
-public int room() { return positions.length - size; }
+        /** How many more rows can be set. */
+        public int room() {
+            return positions.length - size;
+        }
 
-/** @param row with a value, or null, for each column */
+        /** @param row with a value, or null, for each column */
         public void add(Row row) {
             for (int i = 0; i < columns.length; i++) {
                 columns[i].set(size, row.get(i));

@@ -103,16 +103,18 @@ public abstract sealed class BatchColumn permits NumberColumn, BytesColumn, Nest
     abstract void copy(int row, BatchColumn from, int theirs);
 
     /** Sets all rows to those that a {@link Gathering} names. It need not say which are null. */
-abstract void gather(BatchColumn[] byBatch, int[] references);
+    abstract void gather(BatchColumn[] byBatch, int[] references);
 
-final boolean hasNulls(int rows) {
-boolean any = false;
-for (int row = 0; row < rows; row++) { any |= nulls[row]; }
-return any;
-}
+    final boolean hasNulls(int rows) {
+        boolean any = false;
+        for (int row = 0; row < rows; row++) {
+            any |= nulls[row];
+        }
+        return any;
+    }
 
-/** The bytes that some rows take beyond their fixed places. */
-abstract long lengthOf(int from, int to);
+    /** The bytes that some rows take beyond their fixed places. */
+    abstract long lengthOf(int from, int to);
 
     abstract long heapBytes();
 

@@ -56,15 +56,19 @@ public final class BytesColumn extends BatchColumn {
     }
 
     /** Some of a row's bytes, the first as the most significant, with zeros beyond its end. */
-public long eightBytes(int row, int from) {
-int start = offsets[row] + from;
-int count = Math.min(Long.BYTES, length(row) - from);
-if (count <= 0) { return 0; }
-long stored = start <= data.length - Long.BYTES ? (long) LONGS.get(data, start) : (long) LONGS.get(Arrays.copyOfRange(data, start, start + Long.BYTES), 0);
-return Long.reverseBytes(stored) & (-1L << (Long.SIZE - Byte.SIZE * count));
-}
+    public long eightBytes(int row, int from) {
+        int start = offsets[row] + from;
+        int count = Math.min(Long.BYTES, length(row) - from);
+        if (count <= 0) {
+            return 0;
+        }
+        long stored = start <= data.length - Long.BYTES
+                ? (long) LONGS.get(data, start)
+                : (long) LONGS.get(Arrays.copyOfRange(data, start, start + Long.BYTES), 0);
+        return Long.reverseBytes(stored) & (-1L << (Long.SIZE - Byte.SIZE * count));
+    }
 
-public byte[] copyOf(int row) {
+    public byte[] copyOf(int row) {
         return Arrays.copyOfRange(data, offsets[row], offsets[row + 1]);
     }
 
@@ -74,11 +78,13 @@ public byte[] copyOf(int row) {
     }
 
     /** Says that about so many bytes will be set from a row on, which spares growing step by step. */
-public void expect(int row, long bytes) {
-if (offsets[row] + bytes > data.length) { data = Arrays.copyOf(data, Math.toIntExact(Math.max(offsets[row] + bytes, data.length * 3L / 2))); }
-}
+    public void expect(int row, long bytes) {
+        if (offsets[row] + bytes > data.length) {
+            data = Arrays.copyOf(data, Math.toIntExact(Math.max(offsets[row] + bytes, data.length * 3L / 2)));
+        }
+    }
 
-/** Sets a UUID or a long decimal. */
+    /** Sets a UUID or a long decimal. */
     public void setHalves(int row, long high, long low) {
         int start = reserve(row, FIXED_LENGTH);
         LONGS.set(data, start, Long.reverseBytes(high));
@@ -173,21 +179,28 @@ if (offsets[row] + bytes > data.length) { data = Arrays.copyOf(data, Math.toIntE
         nulls[row] = other.nulls[theirs];
     }
 
-    @Override void gather(BatchColumn[] byBatch, int[] references) {
-int[] starts = new int[references.length];
-for (int row = 0; row < references.length; row++) {
-BytesColumn from = (BytesColumn) Gathering.columnOf(byBatch, references[row]);
-starts[row] = from.offset(Gathering.rowOf(references[row]));
-offsets[row + 1] = Math.addExact(offsets[row], from.length(Gathering.rowOf(references[row])));
-}
-data = new byte[offsets[references.length]];
-for (int row = 0; row < references.length; row++) {
-System.arraycopy(((BytesColumn) Gathering.columnOf(byBatch, references[row])).data, starts[row], data, offsets[row], length(row));
-}
-}
+    @Override
+    void gather(BatchColumn[] byBatch, int[] references) {
+        int[] starts = new int[references.length];
+        for (int row = 0; row < references.length; row++) {
+            BytesColumn from = (BytesColumn) Gathering.columnOf(byBatch, references[row]);
+            starts[row] = from.offset(Gathering.rowOf(references[row]));
+            offsets[row + 1] = Math.addExact(offsets[row], from.length(Gathering.rowOf(references[row])));
+        }
+        data = new byte[offsets[references.length]];
+        for (int row = 0; row < references.length; row++) {
+            System.arraycopy(
+                    ((BytesColumn) Gathering.columnOf(byBatch, references[row])).data,
+                    starts[row],
+                    data,
+                    offsets[row],
+                    length(row));
+        }
+    }
 
-@Override
-    long lengthOf(int from, int to) { return offsets[to] - offsets[from];
+    @Override
+    long lengthOf(int from, int to) {
+        return offsets[to] - offsets[from];
     }
 
     @Override

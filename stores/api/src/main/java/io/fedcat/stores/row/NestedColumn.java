@@ -173,13 +173,20 @@ public final class NestedColumn extends BatchColumn {
         nulls[row] = other.nulls[theirs];
     }
 
-    @Override void gather(BatchColumn[] byBatch, int[] references) {
-for (int row = 0; row < references.length; row++) { copy(row, Gathering.columnOf(byBatch, references[row]), Gathering.rowOf(references[row])); }
-}
+    @Override
+    void gather(BatchColumn[] byBatch, int[] references) {
+        for (int row = 0; row < references.length; row++) {
+            copy(row, Gathering.columnOf(byBatch, references[row]), Gathering.rowOf(references[row]));
+        }
+    }
 
-@Override
-public long lengthOf(int from, int to) { long length = 0;
-for (BatchColumn child : children) { length += (long) BYTES_PER_ENTRY * (offsets[to] - offsets[from]) + child.lengthOf(offsets[from], offsets[to]); }
+    @Override
+    public long lengthOf(int from, int to) {
+        long length = 0;
+        for (BatchColumn child : children) {
+            length +=
+                    (long) BYTES_PER_ENTRY * (offsets[to] - offsets[from]) + child.lengthOf(offsets[from], offsets[to]);
+        }
         return length;
     }
 

@@ -116,11 +116,15 @@ public final class NumberColumn extends BatchColumn {
         nulls[row] = from.nulls[theirs];
     }
 
-    @Override void gather(BatchColumn[] byBatch, int[] references) {
-for (int row = 0; row < references.length; row++) { bits[row] = ((NumberColumn) Gathering.columnOf(byBatch, references[row])).bits[Gathering.rowOf(references[row])]; }
-}
+    @Override
+    void gather(BatchColumn[] byBatch, int[] references) {
+        for (int row = 0; row < references.length; row++) {
+            bits[row] = ((NumberColumn) Gathering.columnOf(byBatch, references[row]))
+                    .bits[Gathering.rowOf(references[row])];
+        }
+    }
 
-@Override
+    @Override
     long lengthOf(int from, int to) {
         return 0;
     }

@@ -12,7 +12,7 @@ public interface RowSource extends AutoCloseable {
     int setNext(Batch.Builder batch) throws IOException;
 
     /** Where a row is in the file, as in {@code line 7}. It counts back from the last that was set, or that failed. */
-String place(int rowsBack);
+    String place(int rowsBack);
 
     @Override
     void close() throws IOException;

@@ -11,9 +11,11 @@ import io.fedcat.stores.iceberg.parquet.FileField;
  *     FileField#isStoredUnderAnotherName}.
  * @param readsOnlyPlainVectors whether it may be a Spark whose vectorized reader fails on Parquet's delta encodings
  * @param readsDeletionVectors whether it is known to read Iceberg's format 3. Others get dead rows as position deletes, in format 2.
+ * @param mayLackSnappy its snapshots have only {@link ZstandardManifests}
  */
-public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors, boolean readsDeletionVectors) {
-    public static final Dialect USUAL = new Dialect(false, false, true);
+public record Dialect(
+        boolean mayBePolars, boolean readsOnlyPlainVectors, boolean readsDeletionVectors, boolean mayLackSnappy) {
+    public static final Dialect USUAL = new Dialect(false, false, true, false);
 
     /** Without what makes no difference for this table. */
     public Dialect forTable(Table table) {
@@ -22,6 +24,7 @@ public record Dialect(boolean mayBePolars, boolean readsOnlyPlainVectors, boolea
                         && table.schema().columns().stream()
                                 .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME),
                 readsOnlyPlainVectors,
-                readsDeletionVectors);
+                readsDeletionVectors,
+                mayLackSnappy);
     }
 }

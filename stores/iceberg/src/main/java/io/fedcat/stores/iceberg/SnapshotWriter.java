@@ -50,6 +50,7 @@ final class SnapshotWriter {
     private final Uploads shared;
     private final Dialect dialect;
     private final DeleteFiles deletes;
+    private final ZstandardManifests withoutSnappy;
     private final long madeAtNanos = System.nanoTime();
     private @Nullable String firstList;
 
@@ -59,6 +60,7 @@ final class SnapshotWriter {
         this.store = store;
         this.shared = shared;
         this.deletes = new DeleteFiles(shared);
+        this.withoutSnappy = new ZstandardManifests(store.io());
     }
 
     /** The result completes once this snapshot's own files, and all the shared ones so far, are durable. */
@@ -66,9 +68,14 @@ final class SnapshotWriter {
         Uploads own = new Uploads(store.io());
         Table table = contents.table();
         SnapshotContents.Base base = contents.base();
-        List<ExportedManifest> manifests = new ArrayList<>(base.manifests());
+        List<ExportedManifest> manifests = new ArrayList<>();
         List<CachedFile> cached = contents.cachedFiles();
         try {
+            manifests.addAll(
+                    dialect.mayLackSnappy()
+                            ? withoutSnappy.copiesOf(
+                                    base.manifests(), () -> shared.newOutputFile(newPath(table, ".avro")))
+                            : base.manifests());
             if (!cached.isEmpty()) {
                 manifests.add(
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
@@ -120,7 +127,12 @@ final class SnapshotWriter {
     }
 
     private OutputFile newFile(Uploads uploads, Table table, String suffix) {
-        return uploads.newOutputFile(store.icebergCache().newFile(table.changedAt(), suffix));
+        OutputFile file = uploads.newOutputFile(newPath(table, suffix));
+        return dialect.mayLackSnappy() && suffix.endsWith(".avro") ? ZstandardManifests.recompressing(file) : file;
+    }
+
+    private String newPath(Table table, String suffix) {
+        return store.icebergCache().newFile(table.changedAt(), suffix);
     }
 
     private static ExportedManifest writeManifest(

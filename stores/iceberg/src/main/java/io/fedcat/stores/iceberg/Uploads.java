@@ -1,7 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.StoreException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
@@ -14,7 +13,6 @@ import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /**
@@ -68,27 +66,10 @@ final class Uploads implements SupportsPrefixOperations {
 
     @Override
     public OutputFile newOutputFile(String path) {
-        return new OutputFile() {
-            @Override
-            public PositionOutputStream create() {
-                return new Draft(path);
-            }
-
-            @Override
-            public PositionOutputStream createOrOverwrite() {
-                return create();
-            }
-
-            @Override
-            public String location() {
-                return path;
-            }
-
-            @Override
-            public InputFile toInputFile() {
-                return newInputFile(path);
-            }
-        };
+        return new BufferedOutputFile(path, () -> newInputFile(path), content -> {
+            put(path, content);
+            return content.length;
+        });
     }
 
     @Override
@@ -116,39 +97,6 @@ final class Uploads implements SupportsPrefixOperations {
             throw new StoreException("could not write " + path, e);
         } finally {
             underWay.remove(path);
-        }
-    }
-
-    private final class Draft extends PositionOutputStream {
-        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        private final String path;
-        private boolean closed;
-
-        Draft(String path) {
-            this.path = path;
-        }
-
-        @Override
-        public long getPos() {
-            return bytes.size();
-        }
-
-        @Override
-        public void write(int oneByte) {
-            bytes.write(oneByte);
-        }
-
-        @Override
-        public void write(byte[] some, int offset, int length) {
-            bytes.write(some, offset, length);
-        }
-
-        @Override
-        public void close() {
-            if (!closed) {
-                closed = true;
-                put(path, bytes.toByteArray());
-            }
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import java.util.stream.IntStream;
-import io.fedcat.stores.row.BatchMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.ColumnType;
@@ -11,6 +9,7 @@ import io.fedcat.stores.disk.FileRange;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.NestedColumn;
 import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.RowSource;
@@ -25,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -109,10 +109,11 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
         private final @Nullable Iterator<Map<String, Object>> nextObjects;
 
         private final int[] flat;
-private final int[] nested;
-/** With {@link #field}, what is being read. It counts from 1. */
-private long row;
-private int field;
+        private final int[] nested;
+        /** With {@link #field}, what is being read. It counts from 1. */
+        private long row;
+
+        private int field;
 
         Rows(FileChannel file, int number, int[] places, List<ColumnType> types, NestedValues.Scalars fitting) {
             this.file = file;
@@ -135,79 +136,99 @@ private int field;
                             .allMatch(chunk -> PageReader.CODECS.contains(
                                     chunk.getMeta_data().getCodec())));
             this.decoders = planned.orElse(List.of()).toArray(FieldDecoder[]::new);
-            this.flat = IntStream.range(0, decoders.length).filter(i -> decoders[i].isLeaf()).toArray();
-this.nested = IntStream.range(0, decoders.length).filter(i -> places[i] >= 0 && !decoders[i].isLeaf()).toArray(); this.objects = planned.isPresent()
+            this.flat = IntStream.range(0, decoders.length)
+                    .filter(i -> decoders[i].isLeaf())
+                    .toArray();
+            this.nested = IntStream.range(0, decoders.length)
+                    .filter(i -> places[i] >= 0 && !decoders[i].isLeaf())
+                    .toArray();
+            this.objects = planned.isPresent()
                     ? Stream.empty()
                     : AnyParquetFile.read(org.apache.iceberg.Files.localInput(path.toFile()), some -> some == number);
             this.nextObjects = planned.isPresent() ? null : objects.iterator();
         }
 
         @Override
-public int setNext(Batch.Builder batch) throws IOException {
-if (row == group.getNum_rows()) {
-if (nextObjects == null && !chunks.stream().allMatch(ChunkDecoder::isAtEnd)) { throw new IOException("a column has more values than its row group"); }
-return 0;
-}
-try { return nextObjects == null ? decodeNext(batch) : fitNext(nextObjects, batch);
-} catch (IllegalArgumentException e) {
-throw new IllegalArgumentException("in column '%s', %s".formatted(names.get(field), e.getMessage()), e);
-} catch (StoreException e) { throw e;
-} catch (RuntimeException e) {
-// Each codec has exceptions of its own.
-throw new IOException("the column '%s' is damaged".formatted(names.get(field)), e);
-}
-}
+        public int setNext(Batch.Builder batch) throws IOException {
+            if (row == group.getNum_rows()) {
+                if (nextObjects == null && !chunks.stream().allMatch(ChunkDecoder::isAtEnd)) {
+                    throw new IOException("a column has more values than its row group");
+                }
+                return 0;
+            }
+            try {
+                return nextObjects == null ? decodeNext(batch) : fitNext(nextObjects, batch);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("in column '%s', %s".formatted(names.get(field), e.getMessage()), e);
+            } catch (StoreException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                // Each codec has exceptions of its own.
+                throw new IOException("the column '%s' is damaged".formatted(names.get(field)), e);
+            }
+        }
 
-private int fitNext(Iterator<Map<String, Object>> from, Batch.Builder batch) {
-row++;
-Map<String, Object> values = from.next();
-for (field = 0; field < places.length; field++) {
-if (places[field] >= 0) { fit(values.get(names.get(field)), batch.column(places[field]), batch.row()); }
-}
-return 1;
-}
+        private int fitNext(Iterator<Map<String, Object>> from, Batch.Builder batch) {
+            row++;
+            Map<String, Object> values = from.next();
+            for (field = 0; field < places.length; field++) {
+                if (places[field] >= 0) {
+                    fit(values.get(names.get(field)), batch.column(places[field]), batch.row());
+                }
+            }
+            return 1;
+        }
 
-/** Nested columns go first and row by row, since only reading them tells how many rows fit. The others follow column by column. */
-private int decodeNext(Batch.Builder batch) throws IOException {
-int first = batch.row();
-long before = row++;
-int count = (int) Math.min(batch.room(), group.getNum_rows() - before);
-for (int leaf : flat) {
-field = leaf;
-count = decoders[leaf].rowsAtHand(count, BatchMemory.BATCH_BYTES / flat.length);
-}
-int end = nested.length == 0 ? first + count : first;
-for (long bytes = 0; end < first + count && bytes < BatchMemory.BATCH_BYTES; end++, row++) { bytes += decodeNested(batch, end); }
-for (int leaf : flat) {
-field = leaf;
-BatchColumn column = batch.column(places[leaf]);
-decoders[leaf].makeRoom(column, first, end);
-for (int at = decoders[leaf].readMany(column, first, end); at < end; at = decoders[leaf].readMany(column, at + 1, end)) {
-row = before + at - first + 1;
-decoders[leaf].read(column, at);
-}
-}
-row = before + end - first;
-return end - first;
-}
+        /** Nested columns go first and row by row, since only reading them tells how many rows fit. The others follow column by column. */
+        private int decodeNext(Batch.Builder batch) throws IOException {
+            int first = batch.row();
+            long before = row++;
+            int count = (int) Math.min(batch.room(), group.getNum_rows() - before);
+            for (int leaf : flat) {
+                field = leaf;
+                count = decoders[leaf].rowsAtHand(count, BatchMemory.BATCH_BYTES / flat.length);
+            }
+            int end = nested.length == 0 ? first + count : first;
+            for (long bytes = 0; end < first + count && bytes < BatchMemory.BATCH_BYTES; end++, row++) {
+                bytes += decodeNested(batch, end);
+            }
+            for (int leaf : flat) {
+                field = leaf;
+                BatchColumn column = batch.column(places[leaf]);
+                decoders[leaf].makeRoom(column, first, end);
+                for (int at = decoders[leaf].readMany(column, first, end);
+                        at < end;
+                        at = decoders[leaf].readMany(column, at + 1, end)) {
+                    row = before + at - first + 1;
+                    decoders[leaf].read(column, at);
+                }
+            }
+            row = before + end - first;
+            return end - first;
+        }
 
-/** Returns how many bytes they take. */
-private long decodeNested(Batch.Builder batch, int at) throws IOException {
-long bytes = 0;
-for (int each : nested) {
-field = each;
-NestedColumn column = (NestedColumn) batch.column(places[each]);
-decoders[each].read(column, at);
-if (hasMaps[each] && column.hasBadKey(at)) { throw new IllegalArgumentException("expected a key of its own for each entry of a map; found one twice, or none"); }
-bytes += column.lengthOf(at, at + 1);
-}
-return bytes;
-}
+        /** Returns how many bytes they take. */
+        private long decodeNested(Batch.Builder batch, int at) throws IOException {
+            long bytes = 0;
+            for (int each : nested) {
+                field = each;
+                NestedColumn column = (NestedColumn) batch.column(places[each]);
+                decoders[each].read(column, at);
+                if (hasMaps[each] && column.hasBadKey(at)) {
+                    throw new IllegalArgumentException(
+                            "expected a key of its own for each entry of a map; found one twice, or none");
+                }
+                bytes += column.lengthOf(at, at + 1);
+            }
+            return bytes;
+        }
 
         @Override
         public String place(int rowsBack) {
             return "row "
-                    + (row - rowsBack + footer.getRow_groups().stream()
+                    + (row
+                            - rowsBack
+                            + footer.getRow_groups().stream()
                                     .limit(number)
                                     .mapToLong(RowGroup::getNum_rows)
                                     .sum());

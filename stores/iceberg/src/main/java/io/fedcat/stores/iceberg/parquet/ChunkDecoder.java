@@ -40,7 +40,7 @@ final class ChunkDecoder {
 
     private byte[] data = {};
     private boolean hasNulls;
-private int rows;
+    private int rows;
     private int row;
     private int next;
     private long value;
@@ -102,54 +102,72 @@ private int rows;
     }
 
     /** How many of the next rows of a field at the top, up to a limit, lie in one page and take about so many bytes at most. It is at least one. */
-int rowsAtHand(int most, long bytes) throws IOException {
-while (row == rows) { readPage(); }
-int count = Math.min(most, rows - row);
-while (count > 1 && bytesOfNext(count) > bytes) { count /= 2; }
-return count;
-}
+    int rowsAtHand(int most, long bytes) throws IOException {
+        while (row == rows) {
+            readPage();
+        }
+        int count = Math.min(most, rows - row);
+        while (count > 1 && bytesOfNext(count) > bytes) {
+            count /= 2;
+        }
+        return count;
+    }
 
-/** Of the byte arrays in some {@linkplain #rowsAtHand rows at hand}. */
-long bytesOfNext(int count) {
-if (holdsNumbers) { return 0; }
-int present = hasNulls ? 0 : count;
-for (int i = 0; hasNulls && i < count; i++) { present += levels[row + i] == maxDefinition ? 1 : 0; }
-long bytes = 0;
-for (int i = 0; i < present; i++) { bytes += (int) values[next + i]; }
-return bytes;
-}
+    /** Of the byte arrays in some {@linkplain #rowsAtHand rows at hand}. */
+    long bytesOfNext(int count) {
+        if (holdsNumbers) {
+            return 0;
+        }
+        int present = hasNulls ? 0 : count;
+        for (int i = 0; hasNulls && i < count; i++) {
+            present += levels[row + i] == maxDefinition ? 1 : 0;
+        }
+        long bytes = 0;
+        for (int i = 0; i < present; i++) {
+            bytes += (int) values[next + i];
+        }
+        return bytes;
+    }
 
-/** Sets rows at hand to their numbers, up to the first that lies outside a range. Returns the row after the last that it has set. */
-int copyNumbers(NumberColumn column, int from, int to, long least, long most) {
-int shift = row - from;
-int at = next;
-int into = from;
-for (; into < to; into++) {
-if (hasNulls && levels[into + shift] != maxDefinition) { column.setNull(into);
-} else if (values[at] >= least && values[at] <= most) { column.setBits(into, values[at++]);
-} else { break; }
-}
-row = into + shift;
-next = at;
-return into;
-}
+    /** Sets rows at hand to their numbers, up to the first that lies outside a range. Returns the row after the last that it has set. */
+    int copyNumbers(NumberColumn column, int from, int to, long least, long most) {
+        int shift = row - from;
+        int at = next;
+        int into = from;
+        for (; into < to; into++) {
+            if (hasNulls && levels[into + shift] != maxDefinition) {
+                column.setNull(into);
+            } else if (values[at] >= least && values[at] <= most) {
+                column.setBits(into, values[at++]);
+            } else {
+                break;
+            }
+        }
+        row = into + shift;
+        next = at;
+        return into;
+    }
 
-/** As {@link #copyNumbers}, up to the first string that is not short and ASCII. */
-int copyAscii(BytesColumn column, int from, int to) {
-int shift = row - from;
-int at = next;
-int into = from;
-for (; into < to; into++) {
-if (hasNulls && levels[into + shift] != maxDefinition) { column.setNull(into);
-} else if (column.trySetAscii(into, data, (int) (values[at] >>> Integer.SIZE), (int) values[at])) { at++;
-} else { break; }
-}
-row = into + shift;
-next = at;
-return into;
-}
+    /** As {@link #copyNumbers}, up to the first string that is not short and ASCII. */
+    int copyAscii(BytesColumn column, int from, int to) {
+        int shift = row - from;
+        int at = next;
+        int into = from;
+        for (; into < to; into++) {
+            if (hasNulls && levels[into + shift] != maxDefinition) {
+                column.setNull(into);
+            } else if (column.trySetAscii(into, data, (int) (values[at] >>> Integer.SIZE), (int) values[at])) {
+                at++;
+            } else {
+                break;
+            }
+        }
+        row = into + shift;
+        next = at;
+        return into;
+    }
 
-boolean isAtEnd() {
+    boolean isAtEnd() {
         return row == rows && valuesLeft == 0;
     }
 
@@ -277,7 +295,8 @@ boolean isAtEnd() {
         for (int i = 0; i < rows; i++) {
             count += levels[i] == maxDefinition ? 1 : 0;
         }
-        hasNulls = count < rows; if (count == 0) {
+        hasNulls = count < rows;
+        if (count == 0) {
             return;
         }
         switch (encoding) {

@@ -1,8 +1,8 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BytesColumn;
 import io.fedcat.stores.row.NestedColumn;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,8 +17,10 @@ final class FieldDecoder {
     interface Setter {
         void set(ChunkDecoder chunk, BatchColumn column, int row);
 
-/** Sets as many of the rows at hand as it can in one go, and returns the row after them. */
-default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return from; }
+        /** Sets as many of the rows at hand as it can in one go, and returns the row after them. */
+        default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) {
+            return from;
+        }
     }
 
     private final Setter setter;
@@ -100,20 +102,28 @@ default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { 
         }
     }
 
-    boolean isLeaf() { return children.length == 0 && chunks.length > 0; }
+    boolean isLeaf() {
+        return children.length == 0 && chunks.length > 0;
+    }
 
-/** For a leaf. See {@link ChunkDecoder#rowsAtHand}. */
-int rowsAtHand(int most, long bytes) throws IOException { return chunks[0].rowsAtHand(most, bytes); }
+    /** For a leaf. See {@link ChunkDecoder#rowsAtHand}. */
+    int rowsAtHand(int most, long bytes) throws IOException {
+        return chunks[0].rowsAtHand(most, bytes);
+    }
 
-/** For a leaf. See {@link Setter#setMany}. */
-int readMany(BatchColumn column, int from, int to) { return setter.setMany(chunks[0], column, from, to); }
+    /** For a leaf. See {@link Setter#setMany}. */
+    int readMany(BatchColumn column, int from, int to) {
+        return setter.setMany(chunks[0], column, from, to);
+    }
 
-/** For a leaf, before some rows at hand are set. */
-void makeRoom(BatchColumn column, int from, int to) {
-if (column instanceof BytesColumn bytes) { bytes.expect(from, chunks[0].bytesOfNext(to - from)); }
-}
+    /** For a leaf, before some rows at hand are set. */
+    void makeRoom(BatchColumn column, int from, int to) {
+        if (column instanceof BytesColumn bytes) {
+            bytes.expect(from, chunks[0].bytesOfNext(to - from));
+        }
+    }
 
-private void readNested(NestedColumn column, int row) throws IOException {
+    private void readNested(NestedColumn column, int row) throws IOException {
         int found = chunks[0].nextDefinition();
         if (found < definition) {
             column.setNull(row);

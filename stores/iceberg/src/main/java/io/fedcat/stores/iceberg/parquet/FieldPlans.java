@@ -1,8 +1,8 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.NestedValues;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,12 +106,18 @@ final class FieldPlans {
     private FieldDecoder.Setter setterOf(SchemaElement leaf, ColumnType type) {
         StoredShortcut shortcut = StoredShortcut.of(leaf, type);
         PhysicalValues meaning = new PhysicalValues(leaf);
-return new FieldDecoder.Setter() {
-@Override public void set(ChunkDecoder chunk, BatchColumn column, int row) {
-if (!shortcut.trySet(chunk, column, row)) { column.set(row, fitting.fit(meaning.valueOf(chunk.stored()), type)); }
-}
+        return new FieldDecoder.Setter() {
+            @Override
+            public void set(ChunkDecoder chunk, BatchColumn column, int row) {
+                if (!shortcut.trySet(chunk, column, row)) {
+                    column.set(row, fitting.fit(meaning.valueOf(chunk.stored()), type));
+                }
+            }
 
-@Override public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return shortcut.setMany(chunk, column, from, to); }
-};
+            @Override
+            public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) {
+                return shortcut.setMany(chunk, column, from, to);
+            }
+        };
     }
 }

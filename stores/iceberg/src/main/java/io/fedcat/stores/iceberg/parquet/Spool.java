@@ -21,9 +21,9 @@ final class Spool implements AutoCloseable {
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     /** A file for the local disk gains nothing by waiting. */
-private static final long LOCAL_HEAP_BYTES = 4 << 20;
+    private static final long LOCAL_HEAP_BYTES = 4 << 20;
 
-private final FileIO io;
+    private final FileIO io;
     private final String location;
     private final LocalCopies local;
     private final List<byte[]> held = new ArrayList<>();
@@ -45,7 +45,10 @@ private final FileIO io;
         held.add(bytes);
         size += bytes.length;
         try {
-            if (size - onDisk > (LocalCopies.isUsedInPlace(location) ? Math.min(MAX_HEAP_BYTES, LOCAL_HEAP_BYTES) : MAX_HEAP_BYTES)) {
+            if (size - onDisk
+                    > (LocalCopies.isUsedInPlace(location)
+                            ? Math.min(MAX_HEAP_BYTES, LOCAL_HEAP_BYTES)
+                            : MAX_HEAP_BYTES)) {
                 spill();
             }
         } catch (IOException e) {

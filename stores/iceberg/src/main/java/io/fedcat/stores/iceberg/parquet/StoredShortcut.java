@@ -18,22 +18,36 @@ interface StoredShortcut {
     boolean trySet(ChunkDecoder chunk, BatchColumn column, int row);
 
     /** See {@link FieldDecoder.Setter#setMany}. */
-default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return from; }
+    default int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) {
+        return from;
+    }
 
-/** For numbers that a column holds as they are stored, if they lie in a range. */
-record Within(long least, long most) implements StoredShortcut {
-@Override public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) { return chunk.number() >= least && chunk.number() <= most && set(column, row, chunk.number()); }
+    /** For numbers that a column holds as they are stored, if they lie in a range. */
+    record Within(long least, long most) implements StoredShortcut {
+        @Override
+        public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) {
+            return chunk.number() >= least && chunk.number() <= most && set(column, row, chunk.number());
+        }
 
-@Override public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return chunk.copyNumbers((NumberColumn) column, from, to, least, most); }
-}
+        @Override
+        public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) {
+            return chunk.copyNumbers((NumberColumn) column, from, to, least, most);
+        }
+    }
 
-record Text() implements StoredShortcut {
-@Override public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) { return ((BytesColumn) column).trySetAscii(row, chunk.array(), chunk.start(), chunk.length()); }
+    record Text() implements StoredShortcut {
+        @Override
+        public boolean trySet(ChunkDecoder chunk, BatchColumn column, int row) {
+            return ((BytesColumn) column).trySetAscii(row, chunk.array(), chunk.start(), chunk.length());
+        }
 
-@Override public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) { return chunk.copyAscii((BytesColumn) column, from, to); }
-}
+        @Override
+        public int setMany(ChunkDecoder chunk, BatchColumn column, int from, int to) {
+            return chunk.copyAscii((BytesColumn) column, from, to);
+        }
+    }
 
-static StoredShortcut of(SchemaElement leaf, ColumnType type) {
+    static StoredShortcut of(SchemaElement leaf, ColumnType type) {
         LogicalType logical = new PhysicalValues(leaf).annotation();
         Type stored = leaf.getType();
         Kind kind = type.kind();
@@ -46,7 +60,9 @@ static StoredShortcut of(SchemaElement leaf, ColumnType type) {
             return ofWhole(kind, logical.getINTEGER().isSigned);
         }
         if (isWhole && logical.isSetDATE() && kind == Kind.DATE) {
-            return new Within(NumberColumn.FIRST_MICROS / NumberColumn.MICROS_PER_DAY, NumberColumn.LAST_MICROS / NumberColumn.MICROS_PER_DAY);
+            return new Within(
+                    NumberColumn.FIRST_MICROS / NumberColumn.MICROS_PER_DAY,
+                    NumberColumn.LAST_MICROS / NumberColumn.MICROS_PER_DAY);
         }
         if (isWhole && logical.isSetTIME() && kind == Kind.TIME) {
             return ofTime(logical.getTIME().unit, kind);
@@ -57,8 +73,11 @@ static StoredShortcut of(SchemaElement leaf, ColumnType type) {
             return ofTime(logical.getTIMESTAMP().unit, kind);
         }
         if (logical.isSetDECIMAL() && kind == Kind.DECIMAL && (isWhole || isBytes)) {
-            int scale = logical.getDECIMAL().scale; if (isWhole && scale == type.scale() && BatchColumn.holdsNumbers(type)) {
-long most = BigInteger.TEN.pow(type.precision()).longValueExact() - 1; return new Within(-most, most); }
+            int scale = logical.getDECIMAL().scale;
+            if (isWhole && scale == type.scale() && BatchColumn.holdsNumbers(type)) {
+                long most = BigInteger.TEN.pow(type.precision()).longValueExact() - 1;
+                return new Within(-most, most);
+            }
             return isWhole
                     ? (chunk, column, row) -> column.trySetDecimal(row, chunk.number(), scale)
                     : ofDecimalBytes(scale, type);
@@ -76,10 +95,7 @@ long most = BigInteger.TEN.pow(type.precision()).longValueExact() - 1; return ne
         StoredShortcut widened = (chunk, column, row) ->
                 set(column, row, Double.doubleToRawLongBits(Float.intBitsToFloat((int) chunk.number())));
         return switch (stored) {
-            case BOOLEAN ->
-                kind == Kind.BOOLEAN
-                        ? new Within(0, 1)
-                        : NONE;
+            case BOOLEAN -> kind == Kind.BOOLEAN ? new Within(0, 1) : NONE;
             case INT32, INT64 -> ofWhole(kind, true);
             case FLOAT -> kind == Kind.FLOAT ? same : kind == Kind.DOUBLE ? widened : NONE;
             case DOUBLE -> kind == Kind.DOUBLE ? same : NONE;
@@ -102,7 +118,10 @@ long most = BigInteger.TEN.pow(type.precision()).longValueExact() - 1; return ne
             case MILLIS ->
                 (chunk, column, row) -> chunk.number() * 1000 / 1000 == chunk.number()
                         && ((NumberColumn) column).trySetMicros(row, chunk.number() * 1000);
-            case MICROS -> kind == Kind.TIME ? new Within(0, NumberColumn.MICROS_PER_DAY - 1) : new Within(NumberColumn.FIRST_MICROS, NumberColumn.LAST_MICROS);
+            case MICROS ->
+                kind == Kind.TIME
+                        ? new Within(0, NumberColumn.MICROS_PER_DAY - 1)
+                        : new Within(NumberColumn.FIRST_MICROS, NumberColumn.LAST_MICROS);
             default ->
                 (chunk, column, row) ->
                         chunk.number() % 1000 == 0 && ((NumberColumn) column).trySetMicros(row, chunk.number() / 1000);
