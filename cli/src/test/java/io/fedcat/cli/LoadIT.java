@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LoadIT extends LoadedTables {
     /** So that each commit has one row group. */
-    private static final Load.Options SMALL_SECTIONS = new Load.Options(null, null, 1);
+    private static final Load.Options SMALL_SECTIONS = new Load.Options(null, null, List.of(), 1);
 
     @Test
     void aFileIsLoadedOnceWhateverItIsCalled() throws IOException {
@@ -130,8 +130,23 @@ class LoadIT extends LoadedTables {
             assertThat(refused.exitCode()).as(refusal.getKey()).isNotZero();
             assertThat(refused.err()).contains("a.parquet", refusal.getValue());
         }
+        load(export("a.parquet", "SELECT nullif(range, 4321) AS id FROM range(5000)", "ROW_GROUP_SIZE 2048"))
+                .assertFailed(ExitCode.USAGE, "in row 4322: expected a value for the key 'id'");
+        load(export("a.parquet", "SELECT 1 AS id, range << 19 AS n FROM range(5000)", "FORMAT parquet"))
+                .assertFailed(ExitCode.USAGE, "in row 4097: in column 'n'");
         load(write("a.csv", "id,n\n,1\n")).assertFailed(ExitCode.USAGE, "in line 2: expected a value for the key 'id'");
         assertThat(sql("SELECT count(*) FROM @")).containsExactly("0");
+    }
+
+    @Test
+    void aColumnIsLeftOutOnlyOnRequest() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        load(
+                        write("a.csv", "x,id,n\nno,1,2\n"),
+                        export("a.parquet", "SELECT 3 AS id, [1] AS X, 4 AS n", "FORMAT parquet"),
+                        "--ignore-column=x")
+                .text();
+        assertThat(sql("FROM @ ORDER BY id")).containsExactly("1,2", "3,4");
     }
 
     @Test

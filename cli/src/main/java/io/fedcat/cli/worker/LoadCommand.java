@@ -1,5 +1,6 @@
 package io.fedcat.cli.worker;
 
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.ProgressBar;
 import io.fedcat.cli.support.Text;
 import io.fedcat.stores.StoreSettings;
@@ -9,6 +10,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.load.Load;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,13 @@ public final class LoadCommand extends StoreCommand {
     @Nullable
     String again;
 
+    @Option(
+            names = "--ignore-column",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Leave out this column of the files.")
+    List<String> ignored = new ArrayList<>();
+
     @Override
     StoreSettings storeSettings() {
         return personalStoreSettings();
@@ -50,12 +59,16 @@ public final class LoadCommand extends StoreCommand {
 
     @Override
     void run(WorkerContext context) throws IOException {
-        Load load = new Load(context, new Load.Options(format, again));
+        Load load = new Load(context, new Load.Options(format, again, ignored));
         Path copies = TemporaryDirectories.create("input");
         Load.Result result;
         try (ProgressBar bar = new ProgressBar(err())) {
             List<Path> files = new ArrayList<>();
             for (Path path : paths) {
+                if (!Files.exists(path) && path.toString().matches("\\w+:/.*")) {
+                    throw ExitCode.USAGE.failure(
+                            "expected local files; found a URL. Copy them here, or mount their bucket");
+                }
                 files.add(seekable(path, copies.resolve("input-" + (files.size() + 1))));
             }
             result = load.run(files, bar::show);

@@ -66,7 +66,9 @@ final class CsvPieces implements Pieces {
                     ? CsvRecords.fromStart(bytes)
                     : CsvRecords.afterHeader(bytes, names, () -> new CsvCuts(file).linesBefore(startOf(piece)));
             ColumnType.Kind[] kinds = Arrays.stream(places)
-                    .mapToObj(place -> columns.get(place).type().kind())
+                    .mapToObj(place -> place < 0
+                            ? ColumnType.Kind.STRING
+                            : columns.get(place).type().kind())
                     .toArray(ColumnType.Kind[]::new);
             return new RowSource() {
                 @Override
@@ -75,6 +77,9 @@ final class CsvPieces implements Pieces {
                         return 0;
                     }
                     for (int i = 0; i < places.length; i++) {
+                        if (places[i] < 0) {
+                            continue;
+                        }
                         String text = records.field(i);
                         BatchColumn column = batch.column(places[i]);
                         if (text == null) {

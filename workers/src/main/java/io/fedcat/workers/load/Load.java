@@ -70,11 +70,13 @@ public final class Load {
     /**
      * @param format null to go by each file's name
      * @param again a name under which files count as new
+     * @param ignoredColumns of the files, whose values are left out
      * @param sectionWeight decides the digests of larger files, so only a test may choose it
      */
-    public record Options(@Nullable Format format, @Nullable String again, long sectionWeight) {
-        public Options(@Nullable Format format, @Nullable String again) {
-            this(format, again, Section.WEIGHT);
+    public record Options(
+            @Nullable Format format, @Nullable String again, List<String> ignoredColumns, long sectionWeight) {
+        public Options(@Nullable Format format, @Nullable String again, List<String> ignoredColumns) {
+            this(format, again, ignoredColumns, Section.WEIGHT);
         }
     }
 
@@ -161,7 +163,7 @@ public final class Load {
         Map<String, Integer> copies = new HashMap<>();
         THREADS
                 .map(files.size(), number -> {
-                    LoadedFile file = new LoadedFile(files.get(number), options.format(), parquet);
+                    LoadedFile file = new LoadedFile(files.get(number), options, parquet);
                     file.requireColumnsOf(schema);
                     return Section.of(file, options.sectionWeight());
                 })

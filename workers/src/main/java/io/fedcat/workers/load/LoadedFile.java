@@ -23,10 +23,12 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +58,11 @@ final class LoadedFile {
     private final long bytes;
     private final FileTime changedAt;
     private final Pieces pieces;
+    private final List<String> ignored;
 
-    LoadedFile(Path path, Load.@Nullable Format format, ParquetFiles parquet) {
+    LoadedFile(Path path, Load.Options options, ParquetFiles parquet) {
+        Load.Format format = options.format();
+        this.ignored = options.ignoredColumns();
         this.path = path;
         this.bytes = naming(() -> Files.size(path));
         this.changedAt = naming(() -> Files.getLastModifiedTime(path));
@@ -93,7 +98,19 @@ final class LoadedFile {
     }
 
     void requireColumnsOf(Schema schema) {
-        naming(() -> new ColumnValues(schema).placesOf(pieces.names()));
+        naming(() -> placesIn(schema));
+    }
+
+    /** Those of its columns, with -1 for one that is ignored, or says where an exported row was. */
+    private int[] placesIn(Schema schema) {
+        Predicate<String> isWanted = name ->
+                !ParquetFiles.PROVENANCE.contains(name) && ignored.stream().noneMatch(name::equalsIgnoreCase);
+        Iterator<Integer> places = Arrays.stream(new ColumnValues(schema)
+                        .placesOf(pieces.names().stream().filter(isWanted).toList()))
+                .iterator();
+        return pieces.names().stream()
+                .mapToInt(name -> isWanted.test(name) ? places.next() : -1)
+                .toArray();
     }
 
     /** It is read twice, and the digests of the first time must describe the rows of the second. */
@@ -137,7 +154,7 @@ final class LoadedFile {
         private final RowSource source;
 
         Rows(int piece, Schema schema) throws IOException {
-            int[] places = new ColumnValues(schema).placesOf(pieces.names());
+            int[] places = placesIn(schema);
             BitSet named = new BitSet();
             Arrays.stream(places).forEach(named::set);
             this.columns = new ArrayList<>(schema.columns());

@@ -7,9 +7,7 @@ import io.fedcat.workers.input.TypedValue;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.PrimitiveIterator;
 
 /** Each row group is a piece. */
 final class ParquetPieces implements Pieces {
@@ -24,10 +22,7 @@ final class ParquetPieces implements Pieces {
         ParquetFiles.Groups groups = parquet.open(path);
         this.parquet = parquet;
         this.path = path;
-        this.names = groups.names().stream()
-                .filter(name -> !ParquetFiles.PROVENANCE.contains(name))
-                .map(String::intern)
-                .toList();
+        this.names = groups.names().stream().map(String::intern).toList();
         this.extents = groups.all().stream()
                 .map(group -> new Extent(group.end(), group.decodedBytes()))
                 .toList();
@@ -46,16 +41,11 @@ final class ParquetPieces implements Pieces {
 
     @Override
     public RowSource read(int piece, int[] places, List<Column> columns) throws IOException {
-        ParquetFiles.Groups groups = groups();
-        PrimitiveIterator.OfInt next = Arrays.stream(places).iterator();
-        int[] all = groups.names().stream()
-                .mapToInt(name -> ParquetFiles.PROVENANCE.contains(name) ? -1 : next.nextInt())
-                .toArray();
-        return groups.read(
-                piece,
-                all,
-                columns.stream().map(Column::type).toList(),
-                (value, type) -> new TypedValue(value).fit(type));
+        return groups().read(
+                        piece,
+                        places,
+                        columns.stream().map(Column::type).toList(),
+                        (value, type) -> new TypedValue(value).fit(type));
     }
 
     private synchronized ParquetFiles.Groups groups() {

@@ -18,6 +18,6 @@ interface Pieces {
 
     List<Extent> extents();
 
-    /** @param places of the {@link #names} among the columns */
+    /** @param places of the {@link #names} among the columns, or -1 to leave one out */
     RowSource read(int piece, int[] places, List<Column> columns) throws IOException;
 }

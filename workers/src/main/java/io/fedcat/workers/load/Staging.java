@@ -13,7 +13,9 @@ import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.layout.Sorter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,19 +80,38 @@ final class Staging implements AutoCloseable {
     }
 
     private List<DataFile> write(List<Supplier<BatchReader>> files) {
-        return Load.THREADS
-                .map(files.size(), file -> {
-                    try (BatchReader rows = files.get(file).get()) {
-                        return parquet.stage(directory, columns, rows);
-                    }
-                })
-                .stream()
-                .filter(file -> file.rows() > 0)
+        return Load.THREADS.map(files.size(), file -> write(files.get(file).get())).stream()
+                .flatMap(List::stream)
                 .toList();
     }
 
+    /** They make one file, unless a piece that could not be cut is far larger than planned. */
+    private List<DataFile> write(BatchReader rows) {
+        List<DataFile> files = new ArrayList<>();
+        AtomicLong room = new AtomicLong();
+        BatchReader counted = rows.map(batch -> {
+            room.addAndGet(-batch.heapBytes());
+            return batch;
+        });
+        try (rows) {
+            while (room.getAndSet(4 * MOST_FILE_BYTES) <= 0) {
+                files.add(parquet.stage(directory, columns, () -> room.get() > 0 ? counted.next() : null));
+            }
+        }
+        return files.stream().filter(file -> file.rows() > 0).toList();
+    }
+
+    /** A piece's weight is only roughly what its batches take, so the rest is reported at its end. */
     private BatchReader rowsOf(LoadedFile.Piece piece, LongConsumer onProgress) {
-        return reporting(piece.rows(table.schema()), () -> onProgress.accept(piece.weight()));
+        AtomicLong left = new AtomicLong(piece.weight());
+        return reporting(
+                piece.rows(table.schema()).map(batch -> {
+                    long done = Math.min(left.get(), batch.heapBytes() / 2);
+                    left.addAndGet(-done);
+                    onProgress.accept(done);
+                    return batch;
+                }),
+                () -> onProgress.accept(left.get()));
     }
 
     private static BatchReader reporting(BatchReader rows, Runnable onEnd) {
