@@ -108,7 +108,8 @@ class LoadedTest(unittest.TestCase):
 
     def test_polars_reads_a_widened_decimal_once_its_files_are_written_again(self) -> None:
         table = self.rig.create("widened", {"id": "long", "fee": "decimal(9,2)"})
-        self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n2,2.25\n")
+        self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n")
+        self.rig.ingest(table, [{"id": 2, "fee": "2.25"}])
         for digits in (12, 14, 38):
             self.rig.alter(table, {"op": "widen", "column": "fee", "type": f"decimal({digits},2)"})
             # The pool's folder may hold the claim for a moment.

@@ -156,7 +156,7 @@ final class LoadedFile {
         Rows(int piece, Schema schema) throws IOException {
             int[] places = placesIn(schema);
             BitSet named = new BitSet();
-            Arrays.stream(places).forEach(named::set);
+            Arrays.stream(places).filter(place -> place >= 0).forEach(named::set);
             this.columns = new ArrayList<>(schema.columns());
             this.keys = IntStream.range(0, columns.size())
                     .filter(place -> columns.get(place).key())

@@ -38,11 +38,12 @@ record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapp
         }
 
         boolean readsTheSameAs(Mapped now) {
-            // A float or a struct that is widened is a new field, so its `since` differs.
+            // A float or a struct that is widened is a new field, so its `since` differs. Polars fails on a narrower
+            // decimal.
             return field.equals(now.field)
                     && since == now.since
                     && fileField.equals(now.fileField)
-                    && (type.equals(now.type) || type.widensTo(now.type));
+                    && (type.equals(now.type) || (type.widensTo(now.type) && type.kind() != ColumnType.Kind.DECIMAL));
         }
     }
 
