@@ -160,8 +160,10 @@
 | [A mover that lies about its files](decisions/a-mover-that-lies-about-its-files.md) | 2027-01-06 | decided |  |
 | [A heavy table changes hands](decisions/a-heavy-table-changes-hands.md) | 2027-01-08 | in use |  |
 | [A lighter round, and a front that starts sooner](decisions/a-lighter-round-and-a-quicker-front.md) | 2027-01-08 | in use |  |
+| [A load is staged locally, and committed as edits](decisions/backfills.md) | 2027-01-08 | in use |  |
 | [A row store's writers render their own rows](decisions/writers-render-their-rows.md) | 2027-01-08 | in use |  |
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
+| [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
 
 ## Runs: catalog
 
@@ -366,6 +368,7 @@
 | [A test for null found a text](bugs/queries/a-test-for-null-found-a-text.md) | 2027-01-08 | fixed |  |
 | [Attached files were cast, read as null, or skipped by false bounds](bugs/queries/other-writers-parquet.md) | 2027-01-08 | fixed |  |
 | [Polars' filters lost rows on times and decimals](bugs/queries/polars-filters-lost-rows.md) | 2027-01-08 | fixed |  |
+| [PyIceberg needed Snappy, and Polars failed on a widened decimal](bugs/queries/pyiceberg-needed-snappy.md) | 2027-01-08 | fixed |  |
 | [Reading through the front damaged the owner's Iceberg table](bugs/queries/the-front-damaged-an-owners-table.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: recovery
