@@ -35,6 +35,10 @@ final class Salvage {
             giveUpLog(world);
             exit = world.operateAfterCrash(salvage);
         }
+        if (!exit.succeeded() && exit.err().contains("--off', then this salvage again") && lacksADeadFile(world)) {
+            world.operate("table upsert @ --off").require("ending the upserts");
+            exit = world.operateAfterCrash(salvage);
+        }
         if (!exit.succeeded() && exit.err().contains("lost dead file") && lacksADeadFile(world)) {
             LaterRows.exportInDoubt(world);
             throw new Unsalvageable();
