@@ -200,7 +200,7 @@ public final class BytesColumn extends BatchColumn {
 
     @Override
     long lengthOf(int from, int to) {
-        return offsets[to] - offsets[from];
+        return (long) offsets[to] - offsets[from];
     }
 
     @Override
