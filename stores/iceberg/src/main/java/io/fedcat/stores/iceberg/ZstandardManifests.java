@@ -63,7 +63,8 @@ final class ZstandardManifests {
             return new ExportedManifest(
                     new LooseManifest(into.location(), write(avro, into), stored.rows()),
                     stored.files(),
-                    stored.rows());
+                    stored.rows(),
+                    stored.bytes());
         } catch (IOException e) {
             throw new MissingDataException("could not read " + manifest.path(), e);
         }
