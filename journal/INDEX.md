@@ -613,4 +613,5 @@
 | [One table stopped a pool's planning for all](bugs/workers/one-table-stopped-a-pools-planning.md) | 2027-01-07 | fixed | N211 |
 | [Two collectors of a dropped table failed each other](bugs/workers/two-collectors-of-a-dropped-table-failed-each-other.md) | 2027-01-07 | fixed | N134 |
 | [A bad record that had been moved to a file stayed in the store](bugs/workers/a-moved-bad-record-stayed.md) | 2027-01-08 | fixed |  |
+| [A renamed directory doubled a load](bugs/workers/a-renamed-directory-doubled-a-load.md) | 2027-01-08 | fixed |  |
 | [Counting in turns weakened two guards, and an inbox corrected only some rows](bugs/workers/guards-that-were-counted-in-turns.md) | 2027-01-08 | fixed |  |

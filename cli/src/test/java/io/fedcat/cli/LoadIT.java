@@ -150,6 +150,22 @@ class LoadIT extends LoadedTables {
     }
 
     @Test
+    void onlyADirectoryThatGivesValuesMakesAnEqualFileANewOne() throws IOException {
+        create("id long; port string", "").text();
+        write("attempt=1/port=a/x.csv", "id\n1\n");
+        assertThat(load(home.resolve("attempt=1")).text()).startsWith("Loaded 1 row");
+        Path moved = Files.move(home.resolve("attempt=1"), home.resolve("attempt=2"));
+        write("attempt=2/port=b/x.csv", "id\n1\n");
+        load(moved).text();
+        assertThat(sql("FROM @ ORDER BY port")).containsExactly("1,a", "1,b");
+
+        for (String change : List.of("add-column %s attempt int", "rename-column %s port harbour")) {
+            run("schema " + change.formatted(table)).text();
+            assertThat(load(moved).text()).startsWith("Loaded 0 rows");
+        }
+    }
+
+    @Test
     void aKeyedTableRefuses() throws IOException {
         create("id long", "upsert: {}").text();
         load(write("a.csv", "id\n1\n1\n")).assertFailed(ExitCode.REFUSED, "Use 'fedcat ingest'");

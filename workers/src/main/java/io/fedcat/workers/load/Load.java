@@ -26,13 +26,10 @@ import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -159,22 +156,15 @@ public final class Load {
 
     private List<Section> sectionsOf(List<Path> files, Schema schema) {
         ParquetFiles parquet = ParquetFiles.load();
-        List<Section> all = new ArrayList<>();
-        Map<String, Integer> copies = new HashMap<>();
-        THREADS
-                .map(files.size(), number -> {
-                    LoadedFile file = new LoadedFile(files.get(number), options, parquet);
-                    file.requireColumnsOf(schema);
-                    return Section.of(file, options.sectionWeight());
-                })
-                .stream()
-                .flatMap(List::stream)
-                .forEach(section -> {
-                    // Equal files that are named together all count, as they would in any query of them.
-                    int copy = copies.merge(section.digest(), 1, Integer::sum);
-                    all.add(section.salted(copy + (options.again() == null ? "" : "/" + options.again())));
-                });
-        return all;
+        List<List<Section>> byFile = THREADS.map(files.size(), number -> {
+            LoadedFile file = new LoadedFile(files.get(number), options, parquet);
+            file.requireColumnsOf(schema);
+            return Section.of(file, options.sectionWeight());
+        });
+        return Section.identified(
+                byFile.stream().flatMap(List::stream).toList(),
+                schema,
+                options.again() == null ? "" : "/" + options.again());
     }
 
     private List<Section> firstCommitOf(List<Section> left) {

@@ -47,13 +47,13 @@ final class LoadHistory {
     }
 
     boolean has(Section section) {
-        return loaded.contains(section.digest());
+        return section.digests().stream().anyMatch(loaded::contains);
     }
 
     /** Mending a file must not double the rows that it has already given. */
     void requireSameBeginnings(List<Section> input) {
         unfinished.forEach((digest, path) -> {
-            if (input.stream().noneMatch(section -> section.digest().equals(digest))
+            if (input.stream().noneMatch(section -> section.digests().contains(digest))
                     && input.stream().anyMatch(section -> pathOf(section).equals(path))) {
                 throw ErrorCode.PROGRESS_CHANGED.exception(
                         "expected %s to begin as it did when its first rows were loaded; found it changed there. Undo that, or delete those rows and add --again NAME",
@@ -65,14 +65,16 @@ final class LoadHistory {
     /** @param input all of the load's, which become the newest, so that none is forgotten while the user still names it */
     SetProgress adding(List<Section> added, List<Section> input) {
         Set<String> all = new LinkedHashSet<>(loaded);
-        added.forEach(section -> all.add(section.digest()));
+        added.forEach(section -> all.add(section.digests().get(0)));
         Map<String, String> partial = new TreeMap<>(unfinished);
         for (Section section : input) {
-            if (all.remove(section.digest())) {
-                all.add(section.digest());
+            String digest =
+                    section.digests().stream().filter(all::contains).findFirst().orElse("");
+            if (all.remove(digest)) {
+                all.add(digest);
                 partial.values().remove(pathOf(section));
                 if (!section.isLast()) {
-                    partial.put(section.digest(), pathOf(section));
+                    partial.put(digest, pathOf(section));
                 }
             }
         }

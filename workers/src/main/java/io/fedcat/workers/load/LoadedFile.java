@@ -2,6 +2,7 @@ package io.fedcat.workers.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /** One file of a load. Every failure to read it names it. */
 final class LoadedFile {
     private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
+
+    /** Each doubles the digests of a {@link Section}. */
+    private static final int MOST_DIRECTORY_VALUES = 8;
 
     interface Reading<T> {
         T get() throws IOException;
@@ -95,6 +100,16 @@ final class LoadedFile {
 
     List<Pieces.Extent> extents() {
         return pieces.extents();
+    }
+
+    /** What its directories say of the names that it has no column for. */
+    SortedMap<String, Optional<String>> directoryValues() {
+        SortedMap<String, Optional<String>> values = InputPaths.valuesIn(path);
+        Limits.atMost("directories of the form name=value above a file", values.size(), MOST_DIRECTORY_VALUES);
+        values.keySet()
+                .removeIf(name -> ignored.stream().noneMatch(name::equalsIgnoreCase)
+                        && pieces.names().stream().anyMatch(name::equalsIgnoreCase));
+        return values;
     }
 
     void requireColumnsOf(Schema schema) {
