@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Area: catalog. Status: in use.
 
+**The Estate's cut p99 fell from 163 ms to 40, so the target of 10 is still missed.** Its publish lag did not fall. `estate-million.json` was not run.
+
 ## The problem
 
 `workloads/estate.json` offers 200,000 mostly cold cuts and 36,000 commits a second to three nodes of 4 cores. The target is a cut p99 of 10 ms, and
@@ -12,7 +14,7 @@ The trials are in the commits 911a333a and edb0c8e4, and those after them on the
 
 ## Where a node's time goes
 
-This is `16e4f065` on the quiet VM, with JDK 17 and a heap of 8 GiB that was touched first. A node answered 59,000 requests a second for its 67,000 cuts.
+This is 911a333a, with its switches off or at the settings below, on the quiet VM, with JDK 17 and a heap of 8 GiB that was touched first. A node answered 59,000 requests a second for its 67,000 cuts.
 
 | Part | Cores | µs for each cut |
 |---|--:|--:|
@@ -67,6 +69,35 @@ One thread served cold cuts without sockets, between each workload's commits (`h
 The garbage of such a wide cut fell from 5.7 kB to 0.7. **The full run above does not show this gain,** which is 0.15 of a core, and less than runs differ by.
 
 A busy node also spreads its look at the tables' health over the rest that used to follow it. By the code, that takes 0.05 of a core in place of 0.2.
+
+## Old and new in turn
+
+These are **single runs** on another quiet VM with JDK 17. Old is 911a333a with its switches off, which is `16e4f065`. New is 68b23d17, on the branch `serve-trials-2`, likewise.
+It has all of the above, and also that day's changes to applying and to the generator's writers. The Estate had touched heaps of 8 GiB, 14 s of warm-up, and windows of 16 to 24 s. No cut failed.
+
+| The Estate | Cut p50; p99; p99.9, ms | Publish lag p99 | Requests a second | A node's cores | Loops, µs a request | Median pause, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| Old | 39; 163; 224 | 252 | 145,904 | 3.6 | 44 | 10 to 15 |
+| **New** | 7.0; **40**; 71 | 309 | 196,412 | 3.3 | 33 | 8 to 9 |
+| Three loops, and a core for the other threads† | 22; 147; 230 | 414 | 171,137 | 3.4 | 37 | 11 to 13 |
+| A pause each 100 ms, cards left to it, and a generator that naps | 9.7; 416; 684 | 705 | 180,097 | 3.1 at first | 30 at first | 7 |
+
+The new run was as shipped for its first 12 s, whose p99s were 23 to 65 ms, with a median of 37. Rounds 3 ms apart then gave 29 to 71. With snapshots, queries, compilers and G1's own threads at nice 10,
+it gave 23 to 35. That is not in use, since a process cannot undo it, and on a crowded machine such a thread would hold up every pause.
+
+The last row began at 21 to 48 ms. Then one node paused for 92 ms, writes were forwarded, and it took five seconds to recover. Three times the pauses made each only a sixth shorter, so no option changed.
+
+| | Old | New |
+|---|--:|--:|
+| `bursts.json`, 18 s with two bursts: cut p99; that of the worst second, ms | 9.4; 13 | 6.6; **9** |
+| `tidewater.json`, 8 s: cut p99; p99.9, ms | 1.48; 4.4 | 1.46; 3.5 |
+
+## What is left
+
+- **The kernel takes 1.5 cores of each node,** or 23 µs a request, against 12 to 17 in C. That counts the disk and the other threads' wake-ups too.
+- **Pauses of 8 to 15 ms take 2.8% of each node's time,** and the backlog of each drains slowly at 83% of the cores. They alone put the p99 over 10 ms. Only fewer survivors will shorten them.
+- **The generator's readers are 75% busy,** so part of the wait is theirs. Sleeping 150 µs at a time, in place of a timer for each cut, left them 64% busy.
+- **We did not find why publishes lag.** We suspect the generator, whose writers share four cores with its collector, and whose threads waited for 3.8 cores.
 
 ## Not in use: feeding replicas only what they read
 
