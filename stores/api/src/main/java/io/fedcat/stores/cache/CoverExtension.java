@@ -176,7 +176,7 @@ public final class CoverExtension {
         return Stream.concat(
                         pieces.stream().filter(piece -> !piece.sieve().isPatch()),
                         new Patches(patches)
-                                .filling(Positions.union(pieces.stream()
+                                .fillingAll(Positions.union(pieces.stream()
                                         .map(piece -> piece.sieve().holes())))
                                 .pieces())
                 .toList();

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -25,6 +26,18 @@ record Patches(List<Chunk> all) {
             }
         }
         return new Patches(needed);
+    }
+
+    /** As {@link #filling}, for holes that would otherwise be missing rows. */
+    Patches fillingAll(Positions holes) {
+        Patches needed = filling(holes);
+        long filled = needed.all.stream()
+                .mapToLong(patch -> patch.sieve().positions().size())
+                .sum();
+        if (filled != holes.size()) {
+            throw new StoreException("expected patches for %s; found them for %s".formatted(holes, filled));
+        }
+        return needed;
     }
 
     List<CacheDirectory.Selection> selections() {

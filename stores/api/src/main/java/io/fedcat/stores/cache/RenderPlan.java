@@ -51,7 +51,7 @@ final class RenderPlan {
             return holes.isEmpty()
                     ? this
                     : new Job(
-                            Stream.concat(copied.stream(), patches.filling(holes).selections().stream())
+                            Stream.concat(copied.stream(), patches.fillingAll(holes).selections().stream())
                                     .toList(),
                             fresh);
         }

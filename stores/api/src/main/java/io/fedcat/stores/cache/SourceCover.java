@@ -84,7 +84,7 @@ record SourceCover(Source source, List<Use> uses, Patches patches, List<LaneRang
         return new SourceCover(
                 source,
                 uses,
-                patches.filling(
+                patches.fillingAll(
                         Positions.union(uses.stream().map(use -> use.sieve().holes()))),
                 gaps);
     }
