@@ -158,6 +158,7 @@
 | [The health of tables](decisions/table-health.md) | 2027-01-05 | decided |  |
 | [Worker pools](decisions/worker-pools.md) | 2027-01-05 | decided |  |
 | [A mover that lies about its files](decisions/a-mover-that-lies-about-its-files.md) | 2027-01-06 | decided |  |
+| [A busy log's files go whole into a row store](decisions/through-the-row-store.md) | 2027-01-08 | in use |  |
 | [A heavy table changes hands](decisions/a-heavy-table-changes-hands.md) | 2027-01-08 | in use |  |
 | [A lighter round, and a front that starts sooner](decisions/a-lighter-round-and-a-quicker-front.md) | 2027-01-08 | in use |  |
 | [A load is staged locally, and committed as edits](decisions/backfills.md) | 2027-01-08 | in use |  |
@@ -219,6 +220,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [The pipeline at 400,000 events a second](runs/the-pipeline.md) | 2027-01-04 | past |  |
+| [A day of hand-offs, without the pauses](runs/a-sped-up-day.md) | 2027-01-08 | measured |  |
 | [What the workers could do before records were decoded once](runs/workers-before-segments.md) | 2027-01-08 | past |  |
 
 ## Bugs: catalog
