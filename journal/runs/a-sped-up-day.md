@@ -22,6 +22,22 @@ Median ms of [ingest, into rows, correct, render, cover, to files, fold, collect
     29.0    65.4    55.8     6.7     2.5    79.8   153.9   152.1   after 2880000 rows
 ```
 
+## Rows leave: 720 rounds of 20,000, each with a part that is made and dropped
+
+```
+Median ms of [ingest, into rows, correct, render, cover, to files, fold, collect]
+   161.7   341.1   179.7    23.2     8.1   297.8   330.6   551.2   after 1440000 rows
+   106.8   221.2   128.3    18.2     5.2   221.0   228.8   351.9   after 2880000 rows
+    78.4   182.4    91.6    14.0     3.3   169.6   183.5   266.7   after 4320000 rows
+    96.1   198.5   114.3    14.8     3.8   187.7   210.4   294.4   after 5760000 rows
+   102.3   219.4   114.7    15.4     3.7   187.0   210.4   325.4   after 7200000 rows
+    76.8   177.6    82.2     9.6     3.5   177.4   191.5   271.0   after 8640000 rows
+    87.2   203.8   106.5    13.6     3.2   197.1   200.7   269.3   after 10080000 rows
+    94.8   184.5   101.7    13.0     3.7   176.2   193.5   275.6   after 11520000 rows
+    76.5   160.4   105.4     8.9     2.9   169.0   160.3   202.8   after 12960000 rows
+    66.0   143.1    76.4     8.6     2.8   156.8   161.6   179.1   after 14400000 rows
+```
+
 ## Rows stay: 400 rounds of 20,000
 
 ```

@@ -19,6 +19,7 @@ import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.purge.Purge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +91,26 @@ class PatchesIT extends OnOneTable {
                     .matches(piece -> piece.sieve().isAll());
             assertThat(asAnEngine(renderer, table, cover)).isEqualTo(inStore(table));
         }
+    }
+
+    @Test
+    void aPurgeReplacesAFileThatHidesRowsAndThenWaitsForTheHorizon() {
+        ingest(LARGE);
+        correct(300, Segmenting.WHEN_BUSY);
+        Table table = shipments.table();
+        List<String> hiding = shipments.stores().cache(table).available(table).pieces().stream()
+                .filter(piece -> piece.sieve().hidesRows())
+                .map(piece -> piece.file().name())
+                .toList();
+        Purge purge = new Purge(shipments.context("purge"));
+
+        assertThat(hiding).hasSize(1);
+        eventually(() -> {
+            assertThat(purge.round().waiting()).anyMatch(what -> what.startsWith("1 cached files"));
+            return shipments.stores().cache(table).available(table).pieces().stream()
+                    .allMatch(piece -> piece.sieve().isAll());
+        });
+        assertThat(purge.round().waiting()).anyMatch(what -> what.startsWith("1 cached files"));
     }
 
     @Test
