@@ -75,6 +75,21 @@ The silence also counted as a pause, so the table was no longer busy, and each e
 | An export whose cut is a second old takes a new one | |
 | Callers who wait do not count as pausing | |
 
+The recorded classes were measured by themselves, in turn, on crowded cores. A front was started and asked for a small table on MinIO until it answered.
+
+| | Seconds | Processor seconds |
+|---|--:|--:|
+| Without | 11.1, 11.7, 12.4 | 9.4, 9.3, 9.3 |
+| With | 5.2, 5.2, 6.5 | 4.5, 5.0, 4.6 |
+
+These are single runs of Tidewater without SQL, and no answer was wrong. The first two shared their cores with a whole CI. **None ran at 400,000 events a second.**
+
+| Fault | Events a second; cores | Result |
+|---|---|---|
+| `kill-front` | 40,000; 16 | The first answer came after 6.1 s, so 3 s is **missed**. No call took over 125 ms from 9 s on, and the p99 from 15 s on was 52 ms. |
+| `freeze-leader` | 25,000; 8 | The oldest unpublished event was 1.2, 0.9 and 1.3 s old in the next three seconds. Its age reached 2.5 s later, as the cores were short. |
+| `freeze-front --fronts 2 --s3-delays` | 40,000; 16 | Calls took up to 1.2 s in the first second, of which 1 s is the balancer's patience. They did again for 3 s after the thaw, while that front searched anew. |
+
 Pools recorded their classes too at first. That was taken out: the recording competed with a cold pool's compiler, and another pool covers for a killed one.
 One frozen front cannot be covered for at all, so the benchmark has `--fronts`, with a stand-in for a load balancer.
 
@@ -82,6 +97,8 @@ One frozen front cannot be covered for at all, so the benchmark has `--fronts`, 
 
 [The floor](a-snapshot-costs-only-its-change.md#the-floor) stands: **a p99 of 50 ms is missed, and no safe design reaches it.** A version's callers wait for one GET of 30 ms and one PUT of 70.
 The heads of a log and a row store are now fetched together, and while an earlier cut is exported, so that no version waits for several GETs in a row. One pair of runs on eight crowded cores showed no gain: the medians were 102 ms before and 121 after, when two recordings of classes ran too.
+
+In a later run with the steps timed, a version took 38 to 41 ms to find at the median, 2 to encode and 81 to 85 to upload. The slowest call of most seconds took 128 to 168 ms.
 
 These were reasoned, and not built:
 
