@@ -460,6 +460,7 @@
 | [A salvage revived deleted rows](bugs/recovery/a-salvage-revived-deleted-rows.md) | 2027-01-08 | fixed |  |
 | [A truncated lane that was attached again revived its dead rows](bugs/recovery/a-truncated-lane-revived-dead-rows.md) | 2027-01-08 | fixed | N255 |
 | [An export doubled a row that had been ingested again](bugs/recovery/an-export-doubled-a-row-that-was-ingested-again.md) | 2027-01-08 | fixed |  |
+| [An export gave a value under another backup's column](bugs/recovery/an-export-named-another-backups-column.md) | 2027-01-08 | fixed |  |
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: security

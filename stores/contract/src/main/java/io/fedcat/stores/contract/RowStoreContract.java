@@ -9,6 +9,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
@@ -147,6 +148,28 @@ public abstract class RowStoreContract extends StoreContract {
         stage(103, 3, 102, List.of(Row.of(ORIGIN, 3, 3L, "last", "heavy")));
         assertThat(column(0, store.read(range(2, 4, 103), events.only("weight"))))
                 .containsExactly(null, "heavy");
+    }
+
+    @Test
+    void aKeptRowNamesTheRestoredCatalogThatFoundItsLaneEmpty() {
+        store.takeOver(100, bounds(0, 0, 0));
+        stage(101, 0, 0, rows(0, 1, "lost"));
+        store.takeOver(200, bounds(0, 0, 0));
+        List<Long> restores = new ArrayList<>();
+
+        store.readKept(bounds(0, 0, 0), false, new KeptRows() {
+            @Override
+            public void add(KeptRows.Kept row) {
+                restores.add(row.restoredAt());
+            }
+
+            @Override
+            public void unreadable(String place, String why) {
+                throw new AssertionError(why);
+            }
+        });
+
+        assertThat(restores).containsExactly(100L);
     }
 
     @Test

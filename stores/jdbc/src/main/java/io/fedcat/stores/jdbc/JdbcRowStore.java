@@ -442,6 +442,9 @@ final class JdbcRowStore implements RowStore {
     private void takeOver(long restoredAt, LaneRange shown, Connection connection) throws SQLException {
         LaneState state = lane(shown.lane(), connection);
         if (state.restored() < restoredAt) {
+            if (state.restored() > 0 && state.token() > state.restored()) {
+                Rewinds.recordIfItWasEmpty(new Transaction(connection, dialect), state.restored());
+            }
             state.takeOver(restoredAt, shown);
             state.save();
         }

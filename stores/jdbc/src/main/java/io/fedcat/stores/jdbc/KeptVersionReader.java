@@ -38,6 +38,7 @@ final class KeptVersionReader {
         this.lane = lane;
         this.into = into;
         this.restores = Rewinds.restores(sql);
+        restores.add(state.restored());
     }
 
     /** @param laterToo whether the lane still has what came after the revision that is shown */

@@ -34,6 +34,13 @@ final class Rewinds {
                 WHERE fedcat_position < ? AND fedcat_since > ? GROUP BY fedcat_position ON CONFLICT DO NOTHING""".formatted(UNDONE, restoredAt), end, surviving);
     }
 
+    /** For a restored catalog that has written to the lane. If it found the lane empty, it has taken nothing back, and so left no record. */
+    static void recordIfItWasEmpty(Transaction sql, long restoredAt) throws SQLException {
+        if (!restores(sql).contains(restoredAt)) {
+            record(sql, restoredAt, 0, 0);
+        }
+    }
+
     static void recordLastField(Transaction sql, long restoredAt, long number) throws SQLException {
         sql.execute("CREATE TABLE IF NOT EXISTS " + FIELDS + " (restored BIGINT PRIMARY KEY, last_field BIGINT)");
         sql.execute("INSERT INTO " + FIELDS + " VALUES (?, ?) ON CONFLICT DO NOTHING", restoredAt, number);
