@@ -42,6 +42,18 @@ At a quarter of the load, which was sustained, there were 3 in twelve seconds. S
 **The replay** applies 600,000 commands of a real Estate log to its snapshot, and takes the variants in turn from entry to entry in one JVM. It tells 2% apart on a host whose load made whole runs differ by half.
 Without prefetching it took 6.06, 5.79 and 4.87 µs; with 8 at a time 5.24, 5.09 and 4.23; with 64, 5.18, 4.92 and 4.11.
 
+## Together
+
+The short form on **one voter** of 8 cores with a heap of 24 GiB, beside a generator of 8, on a shared Xeon with JDK 17 and a profiler. Each is a single window of 10 s, and void, since the generator sent 4 to 10 ms late. No answer was wrong.
+
+| | Commits a second | The longest write, s | `overloaded` | Paused |
+|---|--:|--:|--:|--:|
+| Without the shorter prefetch, the longer queue, and the generator's timers and threads | 85,000 | 31 | 731,000 | 12% |
+| With them | 108,000 | 26 | 204,000 | 13% |
+| Also `-XX:GCPauseIntervalMillis=2000 -Xms10g`, and a warm-up of 40 s in place of 20 | 134,000 | 2.7 | 0 | 5% |
+
+The apply thread was running, waiting for a core or paused nearly all the time in each. The longer interval makes pauses of 110 ms, so it is no default for nodes that serve cuts.
+
 ## One draft for each entry would not reach 2 kB
 
 We bounded its gain in that replay before building it, by throwaway changes that are wrong but cost nothing.
