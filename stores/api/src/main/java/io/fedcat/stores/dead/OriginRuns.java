@@ -101,6 +101,17 @@ public final class OriginRuns {
             rows = Math.incrementExact(rows);
         }
 
+        /** Adds the rows of the file's next part. That builder must not be used again. */
+        public void addAll(Builder next) {
+            int before = rows;
+            rows = Math.addExact(rows, next.rows);
+            next.runs.forEach((block, some) -> some.build()
+                    .map(run -> run + before)
+                    .forEach(runs.computeIfAbsent(block, none -> LongStream.builder())));
+            starts.or(RoaringBitmap.addOffset(next.starts, before));
+            nextPosition = 0;
+        }
+
         public OriginRuns build() {
             Map<Block, long[]> sorted = new HashMap<>();
             runs.forEach(

@@ -37,7 +37,14 @@ class OriginRunsTest {
         List<Origin> file =
                 runs.stream().limit(runs.size() / 2).flatMap(List::stream).toList();
         OriginRuns.Builder origins = new OriginRuns.Builder();
-        file.forEach(origin -> origins.add(origin.source(), origin.lane(), origin.position()));
+        for (int from = 0; from < file.size(); from += 1000) {
+            OriginRuns.Builder part = new OriginRuns.Builder();
+            file.stream()
+                    .skip(from)
+                    .limit(1000)
+                    .forEach(origin -> part.add(origin.source(), origin.lane(), origin.position()));
+            origins.addAll(part);
+        }
 
         assertThat(origins.build().rowsOf(dead).toArray())
                 .isNotEmpty()

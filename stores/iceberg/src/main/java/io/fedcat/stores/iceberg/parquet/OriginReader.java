@@ -1,15 +1,18 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.apache.iceberg.io.FileIO;
 import org.apache.parquet.format.RowGroup;
 
@@ -17,6 +20,10 @@ import org.apache.parquet.format.RowGroup;
 public final class OriginReader {
     private static final List<FileField> FIELDS = FileField.withOrigin(List.of());
     private static final List<Leaf> LEAVES = Leaf.of(FIELDS);
+
+    /** Decoding one takes 6 MiB. */
+    private static final long GROUPS_AT_ONCE =
+            Math.max(1, Math.min(8, Runtime.getRuntime().maxMemory() >> 28));
 
     private OriginReader() {}
 
@@ -36,36 +43,54 @@ public final class OriginReader {
         }
     }
 
-    private static OriginRuns decode(FileIO io, DataFile file) throws IOException {
+    private static OriginRuns decode(FileIO io, DataFile file) {
         Optional<OwnFile> opened = OwnFile.open(io, file, FIELDS);
         try (OwnFile own = opened.orElse(null)) {
             if (own == null || !own.hasFirstLeaves(LEAVES.size())) {
                 return OriginRuns.of(ParquetReader.open(io, file, FIELDS));
             }
             OriginRuns.Builder runs = new OriginRuns.Builder();
-            for (RowGroup group : own.groups()) {
-
-                addGroup(
-                        runs,
-                        group.getNum_rows(),
-                        leaf -> ChunkDecoder.ofOwn(LEAVES.get(leaf), own.chunkOf(group, leaf), file.path()));
+            for (List<RowGroup> some : Slices.of(own.groups(), group -> 1, GROUPS_AT_ONCE)) {
+                some.stream().map(group -> Group.read(own, group, file.path())).toList().parallelStream()
+                        .map(Group::decode)
+                        .forEachOrdered(runs::addAll);
             }
             return runs.build();
         }
     }
 
-    private static void addGroup(OriginRuns.Builder runs, long rows, IntFunction<ChunkDecoder> decoderOf)
-            throws IOException {
-        ChunkDecoder sources = decoderOf.apply(0);
-        ChunkDecoder lanes = decoderOf.apply(1);
-        ChunkDecoder positions = decoderOf.apply(2);
-        String source = "";
-        for (long row = 0; row < rows; row++) {
-            if (!sources.advance() || !lanes.advance() || !positions.advance()) {
-                throw new IOException("a row has no origin");
+    /** @param soleSource that of all its rows, if its statistics show one */
+    private record Group(
+            long rows, Optional<String> soleSource, ChunkDecoder sources, ChunkDecoder lanes, ChunkDecoder positions) {
+        static Group read(OwnFile own, RowGroup group, String path) {
+            EncodedChunk sources = own.chunkOf(group, 0);
+            return new Group(
+                    group.getNum_rows(),
+                    Optional.ofNullable(sources.description().getStatistics())
+                            .filter(bounds -> bounds.isSetMin_value()
+                                    && Arrays.equals(bounds.getMin_value(), bounds.getMax_value()))
+                            .map(bounds -> new String(bounds.getMin_value(), StandardCharsets.UTF_8)),
+                    ChunkDecoder.ofOwn(LEAVES.get(0), sources, path),
+                    ChunkDecoder.ofOwn(LEAVES.get(1), own.chunkOf(group, 1), path),
+                    ChunkDecoder.ofOwn(LEAVES.get(2), own.chunkOf(group, 2), path));
+        }
+
+        OriginRuns.Builder decode() {
+            OriginRuns.Builder runs = new OriginRuns.Builder();
+            String source = soleSource.orElse("");
+            boolean isMixed = soleSource.isEmpty();
+            try {
+                for (long row = 0; row < rows; row++) {
+                    if ((isMixed && !sources.advance()) || !lanes.advance() || !positions.advance()) {
+                        throw new IOException("a row has no origin");
+                    }
+                    source = isMixed ? sources.text(source) : source;
+                    runs.add(source, (int) lanes.number(), positions.number());
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            source = sources.text(source);
-            runs.add(source, (int) lanes.number(), positions.number());
+            return runs;
         }
     }
 }
