@@ -62,9 +62,11 @@
 
 | Entry | Date | Status | Ids |
 |---|---|---|---|
+| [A busy table beside statements and bad records](decisions/busy-tables-with-dead-rows.md) | 2027-01-08 | in use |  |
 | [A cut names its dead origins](decisions/dead-origins.md) | 2027-01-08 | in use |  |
 | [A keyed table's publisher resolves its records](decisions/keyed-tables.md) | 2027-01-08 | in use |  |
 | [Keyed tables in stock Trino, against Flink's upserts](decisions/keyed-tables-in-trino.md) | 2027-01-08 | in use |  |
+| [Older engines get position deletes](decisions/deletes-for-older-engines.md) | 2027-01-08 | in use |  |
 | [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
 
 ## Decisions: queries

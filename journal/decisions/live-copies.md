@@ -39,6 +39,21 @@ Each query checks a copy's footer, page headers and slot, and Zstandard checks t
 
 An earlier rewrite by the folder would serve other engines too, but it writes a hundred rows for each dead one, and cannot keep up with a keyed table. It was not built.
 
+## Scan after scan
+
+One run of the final code, on 8 cores of a quiet VM. Each figure is processor time as a multiple of the clean scan just before it. The third query has a filter that passes a tenth of the rows.
+
+| Scan, with 1% scattered dead | First query | Second | Third |
+|---|--:|--:|--:|
+| 1st. The first query's also reads the files' origins | 7.0 | 2.7 | 6.2 |
+| 2nd, which copies | 2.2 | 1.7 | 1.8 |
+| 3rd to 8th, with a slot | 1.3 to 1.4 | 1.2 to 1.3 | 1.1 to 1.7 |
+| 9th to 12th, beside the making of the next copy | 1.2 to 2.9 | 1.0 to 2.4 | 1.2 to 2.5 |
+| 15th to 24th | 1.0 to 1.1 | 0.9 to 1.1 | 1.0 to 1.1 |
+| After a seventh more has died: the 1st; the 3rd to 7th; the last ten | 7.7; 1.3 to 1.5; 0.9 | 1.5; 1.1 to 1.3; 0.9 | 2.6; 1.3 to 1.6; 1.0 |
+
+So the target is reached once rows have stopped dying. While they keep dying it is about met for a heavy query, and missed by a tenth or two for a light one. Clustered deaths and a real keyed table were not timed.
+
 ## Wrong guesses
 
 - I blamed the driver's accessors for the function's 35 ns a row, and going around them gained a tenth. The rest is for each call: the driver attaches DuckDB's thread to the JVM for every vector, and detaches it again.

@@ -15,4 +15,5 @@ Date: 2027-01-08. Area: queries. Status: decided.
 **A wrong guess.** I expected JDBC 18.3.0 to send `PreparedStatement.executeUpdate` as an update. It sends only `Statement`'s calls and batches that way, and runs every other prepared statement as a query. So `GetFlightInfo` of a prepared statement runs it, and
 answers with no endpoint. That driver then reports -1 rows, whatever the server says.
 
-**Not done.** `fedcat sql --server` still runs statements in its own process, since Flight's reply has no place for the version that it prints. Nothing was timed, and ADBC was not tried.
+**`fedcat sql --server`** first ran statements in its own process, since Flight SQL's reply has no place for the version that it prints. It now sends them as an action of fedcat's own, and exits with 4 if the outcome is unknown.
+Other clients must say that they [expect no rollback](../bugs/queries/a-rollback-left-the-rows-deleted.md). ADBC was not tried.

@@ -24,6 +24,9 @@ Lesser ones, all open, and each an error rather than a wrong answer:
 - After `add_files`, a rename, and a new column of the old name, the front calls the sound file's footer damaged.
 - A manifest whose `equality_ids` are longs, as in PyIceberg 0.11's schema, stops the following. PyIceberg writes no such deletes by itself.
 
+Since then, `fixed[N]` and long `equality_ids` are read, and `fedcat bad-records` lists its records without a lost dead file (T1). The other two, and T2, are still refused, but with their cause and the way on.
+T2's salvage could publish its records unresolved, but their keys would then show twice if the dead file were put back.
+
 ## What held by script
 
 - **Other writers.** Fifteen types, flat and nested, from PyIceberg, PyArrow in three settings, Polars, and DuckDB in two. All went through `fedcat sql` and the front, and 8 of the 14 tables through the SQL server.
