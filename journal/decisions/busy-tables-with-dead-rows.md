@@ -44,7 +44,7 @@ The earlier code was not run in turn with it. No request failed, and none of 332
 With bad records, 600,000 events a second left the log within the window, and 320,000 to 340,000 in the other two sound runs. Their slow seconds came in two bursts about 24 s apart, which fits the hand-offs.
 
 **Three smaller runs with statements collapsed,** on cores that were saturated or shared: all calls waited 30 s for a slot of the SQL server, and many were refused. No answer was wrong. They had no control without statements.
-Statements that wait for a table's edit claim do hold slots, so they can keep queries out.
+Statements that wait for a table's edit claim do hold slots, so they could keep queries out. They now get at most half, which was not timed.
 
 ## What is left
 

@@ -38,6 +38,7 @@ final class Admission {
     final class Share implements Held {
         private final String principal;
         private final Semaphore own = new Semaphore(slotsPerPrincipal, true);
+        private final Semaphore ofStatements = new Semaphore(Math.max(1, slotsPerPrincipal / 2), true);
         private int openCalls;
 
         private Share(String principal) {
@@ -46,6 +47,21 @@ final class Admission {
 
         String principal() {
             return principal;
+        }
+
+        /** Statements that wait for one table would otherwise take every slot, and keep the queries out. */
+        Held awaitSlotOfStatement() {
+            acquire(ofStatements, System.nanoTime() + maxWait.toNanos());
+            try {
+                Held slot = awaitSlot();
+                return () -> {
+                    slot.close();
+                    ofStatements.release();
+                };
+            } catch (RuntimeException e) {
+                ofStatements.release();
+                throw e;
+            }
         }
 
         Held awaitSlot() {

@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.fedcat.engines.flight.Statement;
+import io.fedcat.engines.flight.link.Request;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -54,6 +56,15 @@ final class RawMessages {
         String command = field(first, 1, 2, 1).toStringUtf8();
         return command.endsWith(".CommandPreparedStatementQuery")
                 || command.endsWith(".CommandPreparedStatementUpdate");
+    }
+
+    /** A prepared statement that is run as a query is not known for one here. */
+    static boolean changesRows(Request request) {
+        byte[] first = request.messages().get(0);
+        return request.method().endsWith("/" + Gateway.DO_PUT)
+                ? field(first, 1, 2, 1).toStringUtf8().endsWith("StatementUpdate")
+                : request.method().endsWith("/" + Gateway.DO_ACTION)
+                        && typeOf(first).equals(Statement.EXECUTE);
     }
 
     /** The ticket of the one endpoint of the FlightInfo in a cancellation. The older action wraps its request in an Any. */

@@ -33,7 +33,7 @@ final class Relay {
     /** The reply ends after the runner is free again, so that the client's next call finds it. */
     void run(Admission.Share share, String credential, Request request) {
         Ending ending;
-        try (Admission.Held slot = awaitSlot(share)) {
+        try (Admission.Held slot = awaitSlot(share, RawMessages.changesRows(request))) {
             ending = reply.hasEnded() ? OpenCall.CANCELLED : answer(share.principal(), credential, request);
         } catch (IOException e) {
             ending = new Ending(Status.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
@@ -58,12 +58,12 @@ final class Relay {
         }
     }
 
-    private Admission.Held awaitSlot(Admission.Share share) {
+    private Admission.Held awaitSlot(Admission.Share share, boolean changesRows) {
         synchronized (this) {
             waiting = Thread.currentThread();
         }
         try {
-            return share.awaitSlot();
+            return changesRows ? share.awaitSlotOfStatement() : share.awaitSlot();
         } finally {
             synchronized (this) {
                 waiting = null;

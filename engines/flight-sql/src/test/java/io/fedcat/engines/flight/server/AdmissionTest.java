@@ -24,6 +24,18 @@ class AdmissionTest {
     }
 
     @Test
+    void statementsLeaveHalfOfTheSlotsToQueries() {
+        Admission.Share all =
+                new Admission(new QueryLimits(2, SqlOptions.forThreads(1), 1, Duration.ofMillis(1)), false).open("all");
+        Admission.Held taken = all.awaitSlotOfStatement();
+
+        assertThatThrownBy(all::awaitSlotOfStatement).hasMessageContaining("too many queries");
+        all.awaitSlot().close();
+        taken.close();
+        all.awaitSlotOfStatement().close();
+    }
+
+    @Test
     void aPrincipalsOpenCallsAreBoundedAndKeepNobodyElseOut() {
         List<Admission.Share> calls =
                 Stream.generate(() -> admission.open("mallory")).limit(32).toList();
