@@ -52,7 +52,9 @@ One run of the final code, on 8 cores of a quiet VM. Each figure is processor ti
 | 15th to 24th | 1.0 to 1.1 | 0.9 to 1.1 | 1.0 to 1.1 |
 | After a seventh more has died: the 1st; the 3rd to 7th; the last ten | 7.7; 1.3 to 1.5; 0.9 | 1.5; 1.1 to 1.3; 0.9 | 2.6; 1.3 to 1.6; 1.0 |
 
-So the target is reached once rows have stopped dying. While they keep dying it is about met for a heavy query, and missed by a tenth or two for a light one. Clustered deaths and a real keyed table were not timed.
+So the target is reached once rows have stopped dying. While they keep dying it is about met for a heavy query, and missed by a tenth or two for a light one. A real keyed table was not timed.
+
+With 1% dead in blocks of 10,000 rows, one run gave 6.1, 2.2 and 6.6 for the first scans, medians of 1.33, 1.12 and 1.25 for the third to seventh, and 0.91, 1.02 and 1.00 for the last five.
 
 ## Wrong guesses
 
