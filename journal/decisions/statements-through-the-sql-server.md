@@ -17,3 +17,16 @@ answers with no endpoint. That driver then reports -1 rows, whatever the server 
 
 **`fedcat sql --server`** first ran statements in its own process, since Flight SQL's reply has no place for the version that it prints. It now sends them as an action of fedcat's own, and exits with 4 if the outcome is unknown.
 Other clients must say that they [expect no rollback](../bugs/queries/a-rollback-left-the-rows-deleted.md). ADBC was not tried.
+
+## Figures
+
+`fedcat sql "DELETE FROM t WHERE id = ..."` as a whole command, on 100 million rows with random keys in local files. It had 8 cores of a busy machine.
+
+| Way | Seconds |
+|---|--:|
+| In its own process, as before (3 runs) | 3.9 to 4.3 |
+| On the server: its first two | 2.5 and 2.1 |
+| On the server: the next eight | 1.3 to 1.5 |
+| `SELECT 1` on the server (3 runs) | 1.2 to 1.6 |
+
+The target of 1 s is missed, and what is left is nearly all the start of the client's JVM with gRPC and Arrow. Half of the eight ran with C1 and the serial collector, which changed nothing.
