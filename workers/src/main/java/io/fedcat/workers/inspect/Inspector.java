@@ -111,9 +111,12 @@ public final class Inspector extends Worker {
     private static LaneVector dueBelow(LaneStore store, Source source, MovePolicy move) {
         Instant time =
                 Instant.now().minus(move.leave().duration()).minus(move.every().duration());
-        return LaneVector.of(ranges(source)
-                .mapToLong(range -> range.length() == 0 ? range.from() : store.positionAt(range, time))
-                .toArray());
+        List<LaneRange> filled =
+                ranges(source).filter(range -> range.length() > 0).toList();
+        long[] due = source.lanes().start().toArray();
+        long[] young = filled.isEmpty() ? due : store.positionsAt(filled, time);
+        IntStream.range(0, filled.size()).forEach(i -> due[filled.get(i).lane()] = young[i]);
+        return LaneVector.of(due);
     }
 
     private static long lagMs(Map<String, Backlog> backlogs, Source source, LaneVector reached, LaneVector goal) {

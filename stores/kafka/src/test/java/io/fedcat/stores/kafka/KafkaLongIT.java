@@ -232,6 +232,11 @@ class KafkaLongIT extends LogStoreContract {
         }
 
         assertThat(log.positionAt(LaneRange.of(0, 1, 3), now)).isEqualTo(2);
+        assertThat(log.positionsAt(List.of(LaneRange.of(0, 1, 3)), now))
+                .as("for a mover, until that record is old")
+                .containsExactly(1);
+        assertThat(log.positionsAt(List.of(LaneRange.of(0, 1, 3)), now.plusMillis(1)))
+                .containsExactly(3);
     }
 
     @Test
