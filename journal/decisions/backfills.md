@@ -60,3 +60,8 @@ We tried 72 forms in which people save one CSV file. Three read differently with
 
 **We guessed that decoding was the gap, and at this size it is not.** On two cores the loading threads take 0.6, 1.6 and 1.3 µs a row, as DuckDB does. The rest is the JVM: its start, 4 to 7 s of compiling, and eight threads
 that meanwhile count in the same profiles. That is why the first compiler alone wins here. The changes in one row were measured only together.
+
+With `COPIES=8` and 5 million rows, so 40 million in all, three runs in turn from Parquet took 8.4, 7.5 and 8.1 s against DuckDB's 5.1, 4.9 and 5.3. That is 61 to 65% of its speed.
+But DuckDB took half as long again for each row as in the table above, on a busier machine; at that table's pace it would be 40%. At 10 million rows the aim is missed, with 18, 29 and 35%.
+
+Shapes that we did not tune to, in single runs of 2 million rows on two busy cores: nested Parquet took 8.6 s against 2.2, text beyond ASCII 9.5 against 2.7, and that as CSV with line breaks 18.1 against 4.1. 5,000 CSV files of 100 rows took 6.2 s.
