@@ -42,6 +42,13 @@ The front's resident memory rose from 1,341 to 1,435 MB in those minutes, and th
 With 58 columns and 30,000 events a second on eight cores, a pool took 53 s a million. Merging took 9% of its samples, since it decoded every segment of under 32,768 rows. Fetches, decoding tasks and segments were all sized in rows, so such a round ran on one thread.
 They are now sized in values, and a row group with half a million values is copied as it is.
 
+One pair of runs on 16 quiet cores had 58 columns, 40,000 events and 3,000 inserts a second, and no SQL, for 25 s after 45. No answer was wrong. The new build also has all the other work of that day, and **only the old one's window held a hand-off**.
+
+| Build | `loadTable` p99, ms | Age of the oldest unpublished event, p50; p99 ms | Pool; front, s a million |
+|---|--:|--:|--:|
+| 16e4f065 | 55 | 537; 1,239 | 53.9; 18.8 |
+| This one | 32 | 274; 658 | 35.5; 18.0 |
+
 ## Reading a backlog ahead, and how that went wrong
 
 While a round of a backlog is written, the next is fetched and decoded, from the ends that it is about to publish. It is dropped unless the next cut has exactly those ends, marks and schema.
