@@ -42,6 +42,10 @@ class PlacementIT {
         List<Long> slices = new ArrayList<>();
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
             for (Path thread : threads.toList()) {
+                // The inbox's thread gets them too, but a sole voter starts it only if a round overtakes a commit.
+                if (Files.readString(thread.resolve("comm")).startsWith("fedcat-raft-inb")) {
+                    continue;
+                }
                 Files.readAllLines(thread.resolve("sched")).stream()
                         .filter(line -> line.startsWith("se.slice"))
                         .forEach(line -> slices.add(Long.parseLong(line.replaceAll("\\D", ""))));
