@@ -5,14 +5,18 @@ import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.security.Security;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxBuilder;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.transport.Transport;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops that serve HTTP. */
 public final class HttpApi {
+    private static final boolean IO_URING = Boolean.getBoolean("fedcat.io_uring");
+
     private final Vertx vertx;
     private final Drain drain;
 
@@ -25,11 +29,13 @@ public final class HttpApi {
         int loops = config.eventLoops() > 0
                 ? config.eventLoops()
                 : Math.min(8, Runtime.getRuntime().availableProcessors());
-        Vertx vertx = Vertx.vertx(new VertxOptions()
+        VertxOptions options = new VertxOptions()
                 .setEventLoopPoolSize(loops)
                 .setWorkerPoolSize(Math.max(2, loops / 2))
                 .setPreferNativeTransport(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false));
+        VertxBuilder builder = Vertx.builder().with(options);
+        Vertx vertx = (IO_URING ? builder.withTransport(Transport.IO_URING) : builder).build();
         ConnectionMemory connectionMemory =
                 new ConnectionMemory(Runtime.getRuntime().maxMemory(), security != null);
         ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, security != null, connectionMemory);
