@@ -1,5 +1,10 @@
 package io.fedcat.server.http;
 
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import io.fedcat.server.runtime.Trial;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.FormatLevel;
@@ -48,7 +53,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     /** What the objects of a decoded {@link Wanted} take, beyond its text. */
     private static final int BYTES_PER_WANTED = 160;
 
-    private final String principal;
+    private static final Trial DIRECT = new Trial("direct", 0);
+ private static final ThreadLocal<ByteBuffer> OUT = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(64 << 10));
+
+ private final String principal;
     private final ChannelHandlerContext end;
     private final Channel channel;
     private final Requester requester;
@@ -298,8 +306,21 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void transmit(ByteWriter frames) {
-        int bytes = frames.size();
-        ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), 0, bytes));
+        int sent = 0;
+ ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+ if (DIRECT.get() > 0 && queued != null && queued.totalPendingWriteBytes() == 0 && frames.size() <= 64 << 10 && channel instanceof UnixChannel unix) {
+   try {
+     sent = unix.fd().write(OUT.get().put(0, frames.array(), 0, frames.size()), 0, frames.size());
+   } catch (IOException e) {
+     channel.close();
+     return;
+   }
+   if (sent == frames.size()) {
+     return;
+   }
+ }
+ int bytes = frames.size() - sent;
+ ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), sent, bytes));
         if (!written.isDone()) {
             countUnsent(bytes);
             written.addListener(readOrClosed -> countUnsent(-bytes));

@@ -1,5 +1,8 @@
 package io.fedcat.server.http;
 
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.fedcat.model.access.Strangers;
 import io.fedcat.server.admission.QueueLimit;
@@ -72,6 +75,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         Channel channel = ((ConnectionBase) connection).channel();
         if (onListener.compareAndSet(false, true)) {
             channel.parent().pipeline().addFirst(this);
+ String control = System.getProperty("fedcat.congestion");
+ if (control != null) {
+   channel.parent().config().setOption(new RawUnixChannelOption("TCP_CONGESTION", 6, 13, control.length()), ByteBuffer.wrap(control.getBytes(StandardCharsets.US_ASCII)));
+ }
         }
         if (!channel.hasAttr(COUNTED)) {
             count(channel);

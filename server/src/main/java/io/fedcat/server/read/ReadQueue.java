@@ -1,5 +1,8 @@
 package io.fedcat.server.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import io.fedcat.server.runtime.Trial;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.CatalogView;
@@ -40,6 +43,10 @@ public final class ReadQueue {
 
     private static final int SLICES_AVERAGED = 8;
 
+    private static final Trial NAP = new Trial("nap", 0);
+    private boolean napDue;
+    private volatile @Nullable Thread napping;
+
     private final ScheduledExecutorService loop;
     private final ReadBarrier barrier;
     private final long turnNanos;
@@ -76,6 +83,7 @@ public final class ReadQueue {
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
                 loop.execute(this::admit);
+ LockSupport.unpark(napping);
             }
         });
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
@@ -123,9 +131,21 @@ public final class ReadQueue {
             needsWaking.set(true);
         }
         if (!waiting.offer(principal, new Waiting(barrier.ticket(forReader), System.nanoTime(), bytes, read))) {
-            read.fail(overloaded());
-        }
-    }
+            read.fail(overloaded()); }
+ if (NAP.get() > 0 && !napDue && !Thread.currentThread().getName().startsWith("fedcat-peers")) {
+   napDue = true;
+   loop.execute(this::nap);
+ }
+ }
+
+ private void nap() {
+   napDue = false;
+   napping = Thread.currentThread();
+   if (!behind && needsWaking.get()) {
+     LockSupport.parkNanos(1000L * NAP.get());
+   }
+   napping = null;
+ }
 
     private void admit() {
         if (!behind) {

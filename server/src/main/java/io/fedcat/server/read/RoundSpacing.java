@@ -1,5 +1,6 @@
 package io.fedcat.server.read;
 
+import io.fedcat.server.runtime.Trial;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.DoubleSupplier;
@@ -30,6 +31,8 @@ final class RoundSpacing {
     /** A round counts for at most this, or twice the usual time, so that an election does not look like a long distance. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
 
+    private static final Trial GAP = new Trial("gap", 0);
+
     private final DoubleSupplier cpuUtilization;
     private long usualNanos;
 
@@ -44,7 +47,10 @@ final class RoundSpacing {
 
     /** The gap after a round that has been answered. */
     long afterAnsweredNanos() {
-        double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
+        if (GAP.get() > 0) {
+ return 1000L * GAP.get();
+}
+ double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
         return Math.round(IDLE_NANOS * Math.pow(2, Math.min(MAX_DOUBLINGS, Math.max(0, doublings))));
     }
 

@@ -40,6 +40,8 @@ public final class ThreadAffinity {
 
     private static final long YIELD_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private static final Trial PLACE = new Trial("place", -1);
+
     private enum Placement {
         FREE,
         PINNED,
@@ -102,6 +104,7 @@ public final class ThreadAffinity {
         boolean busy = cores.cardinality() == loops.size()
                 && ownShare > (placement == Placement.FREE ? PIN_ABOVE : UNPIN_BELOW);
         Placement next = !busy ? Placement.FREE : starved && loops.size() > 2 ? Placement.YIELDING : Placement.PINNED;
+        next = PLACE.get() < 0 ? next : Placement.values()[PLACE.get()];
         if (next == placement) {
             return;
         }

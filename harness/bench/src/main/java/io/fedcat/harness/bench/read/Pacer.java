@@ -19,6 +19,8 @@ final class Pacer {
     /** A thread that has fallen behind must still get to its replies. */
     private static final int MAX_IN_A_ROW = 64;
 
+    private static final boolean SPIN = Boolean.getBoolean("fedcat.spin");
+
     private final ScheduledExecutorService thread;
     private final Timeline timeline;
     private final Queue<CutStream> streams = new PriorityQueue<>(Comparator.comparingLong(CutStream::nextAt));
@@ -60,7 +62,7 @@ final class Pacer {
             if (nextAt() == Timeline.NEVER) {
                 allSent.complete(null);
             } else {
-                thread.schedule(this::wake, nextAt() - timeline.now(), NANOSECONDS);
+                thread.schedule(this::wake, SPIN ? 0 : nextAt() - timeline.now(), NANOSECONDS);
             }
         } catch (RuntimeException e) {
             allSent.completeExceptionally(e);
