@@ -85,10 +85,7 @@ final class CatalogPoll {
         if (home != null && (adopted == null || (homeNamed != null && !adopted.equals(homeNamed)))) {
             home.closeIdleStream();
         }
-        // Not at once: the other nodes' answers may be among the events that the loop is handling. If the waiting
-        // calls' new
-        // connections got the closed ones' descriptors, Netty would hand those events to them, and log an error.
-        loop.later(() -> nodes.forEach(NodeConnections::close));
+        nodes.forEach(NodeConnections::close);
     }
 
     /** For a call whose time has run out meanwhile. */

@@ -1,6 +1,7 @@
 package io.fedcat.client.transport;
 
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.http.HttpClientConnection;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,14 @@ final class NodeConnections {
         }
     }
 
+    /**
+     * It dials once the loop has handled its pending events. A new connection may get the descriptor of one that was just closed,
+     * and Netty would hand it that one's event, and fail it.
+     */
     private Future<HttpClientConnection> connect() {
-        return dialler.connect(url).compose(connection -> {
+        Promise<URI> due = Promise.promise();
+        loop.later(() -> due.complete(url));
+        return due.future().compose(dialler::connect).compose(connection -> {
             if (closed) {
                 connection.close();
                 return Future.failedFuture(Loop.closed());

@@ -13,20 +13,26 @@ import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.StreamReply;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
+import io.vertx.core.Promise;
 import io.vertx.core.ThreadingModel;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.NetSocket;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +40,8 @@ class NodeConnectionsTest {
     private static final long TRICKLE_MS = 10;
     private static final int TRICKLED_BYTES = (int) ((Call.SILENCE_MS + 500) / TRICKLE_MS);
 
-    private final VertxInternal vertx = (VertxInternal) Vertx.vertx();
+    private final VertxInternal vertx = (VertxInternal)
+            Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(16));
     private final Loop loop = new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP));
     private final CompletableFuture<Boolean> refused = new CompletableFuture<>();
 
@@ -87,17 +94,49 @@ class NodeConnectionsTest {
     void aReplyOnTheStreamIsNotGivenUpWhileItsBytesAreComing() throws Exception {
         ByteWriter frame = new ByteWriter();
         new StreamReply(1, 200, StreamReply.Hints.NONE, new byte[TRICKLED_BYTES]).write(frame);
-        NodeConnections node = toNode(request -> {
+        NodeConnections node =
+                toStreamingNode(socket -> trickle(frame.toArray(), 0, part -> socket.write(part), () -> {}));
+
+        assertThat(someAttempt(node, Call.cut(List.of())).body()).hasSize(TRICKLED_BYTES);
+    }
+
+    @Test
+    void aNewConnectionDoesNotFailOfAnEventForOneThatWasJustClosed() throws Exception {
+        BlockingQueue<NetSocket> asked = new LinkedBlockingQueue<>();
+        List<NodeConnections> rivals = List.of(toStreamingNode(asked::add), toStreamingNode(asked::add));
+        NodeConnections healthy = toNode(request -> request.response().end());
+        Promise<Void> answered = Promise.promise();
+        // One of these gets the descriptor of the slower rival.
+        Future<?> later = answered.future().compose(unused -> {
+            rivals.forEach(NodeConnections::close);
+            return Future.all(Stream.generate(() -> healthy.send(Call.read(new Query("/v1/node")), false))
+                    .limit(32)
+                    .toList());
+        });
+        loop.execute(() -> rivals.forEach(
+                rival -> rival.send(Call.cut(List.of()), false).onSuccess(reply -> answered.tryComplete())));
+        List<NetSocket> sockets = List.of(asked.take(), asked.take());
+        ByteWriter frame = new ByteWriter();
+        new StreamReply(1, 200, StreamReply.Hints.NONE, new byte[0]).write(frame);
+
+        // The loop stands still meanwhile, and so finds both replies at once.
+        loop.execute(() -> sockets.forEach(socket -> socket.write(Buffer.buffer(frame.toArray()))
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()));
+
+        assertThat(catchThrowable(() -> later.await(30, SECONDS))).isNull();
+    }
+
+    /** @param onRequest is given the node's end of the stream */
+    private NodeConnections toStreamingNode(Consumer<NetSocket> onRequest) {
+        return toNode(request -> {
             request.response()
                     .putHeader("upgrade", Frames.PROTOCOL)
                     .putHeader("connection", "upgrade")
                     .putHeader(Headers.CATALOG, "0123456789abcdef-0");
-            request.toNetSocket()
-                    .onSuccess(socket ->
-                            socket.handler(asked -> trickle(frame.toArray(), 0, part -> socket.write(part), () -> {})));
+            request.toNetSocket().onSuccess(socket -> socket.handler(asked -> onRequest.accept(socket)));
         });
-
-        assertThat(someAttempt(node, Call.cut(List.of())).body()).hasSize(TRICKLED_BYTES);
     }
 
     /** A client tries again, so a pause of the machine cannot fail these tests. */
