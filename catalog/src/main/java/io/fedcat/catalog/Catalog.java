@@ -10,7 +10,7 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
-import io.fedcat.catalog.tables.PackedCut;
+import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
@@ -199,8 +199,13 @@ public final class Catalog implements CatalogView {
     }
 
     @Override
-    public @Nullable PackedCut findPacked(TableName name) {
-        return state.tables().findPacked(name);
+    public @Nullable FoundTable lookUp(TableName name) {
+        return state.tables().lookUp(name);
+    }
+
+    @Override
+    public long prefetchCuts(List<TableName> names) {
+        return state.tables().prefetchCuts(names);
     }
 
     /** It is 0 if no table has that name. */

@@ -1,7 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
-import io.fedcat.catalog.tables.PackedCut;
+import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.Clock;
@@ -35,9 +35,15 @@ public sealed interface CatalogView permits Catalog, CachedCatalog {
     @Nullable
     Table find(TableName name);
 
-    /** The table if it is kept as its bytes, from which a cut is quickest to serve, and otherwise null. */
-    default @Nullable PackedCut findPacked(TableName name) {
-        return null;
+    /** The same table in the form in which it is kept, from which a cut is quickest to serve. */
+    default @Nullable FoundTable lookUp(TableName name) {
+        Table table = find(name);
+        return table == null ? null : () -> table;
+    }
+
+    /** Brings what cuts of these tables need into the processor's cache, side by side. The caller must keep the meaningless result. */
+    default long prefetchCuts(List<TableName> names) {
+        return 0;
     }
 
     Cut cut(List<TableName> names);

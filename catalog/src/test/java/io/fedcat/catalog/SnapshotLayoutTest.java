@@ -212,14 +212,15 @@ class SnapshotLayoutTest {
 
     @Test
     void aTableIsPackedWhileItIsQuietAndServesTheSameCutsThen() {
-        assertThat(f.catalog.findPacked(Fixture.EVENTS)).isNotNull();
+        assertThat(requireNonNull(f.catalog.lookUp(Fixture.EVENTS)).packed()).isNotNull();
         IntStream.rangeClosed(1, 5).forEach(i -> f.publish("log", 0, i));
         Table busy = f.table();
-        assertThat(f.catalog.findPacked(Fixture.EVENTS)).isNull();
+        assertThat(requireNonNull(f.catalog.lookUp(Fixture.EVENTS)).packed()).isNull();
 
         f.save(Fixture.create(name(1), 2));
         f.outwaitRetention();
-        PackedCut packed = requireNonNull(f.catalog.findPacked(Fixture.EVENTS));
+        PackedCut packed =
+                requireNonNull(requireNonNull(f.catalog.lookUp(Fixture.EVENTS)).packed());
         assertThat(f.table()).isEqualTo(busy);
         for (long held = 0; held <= f.catalog.version(); held++) {
             ByteWriter out = new ByteWriter();

@@ -61,7 +61,7 @@ class TableFormsTest {
     private void assertCutsAreThoseOf(Catalog expected) {
         int published = 0;
         for (TableName name : expected.state().tables().names()) {
-            PackedCut packed = f.catalog.findPacked(name);
+            PackedCut packed = requireNonNull(f.catalog.lookUp(name)).packed();
             if (packed != null) {
                 Table table = requireNonNull(expected.find(name));
                 ByteWriter out = new ByteWriter();

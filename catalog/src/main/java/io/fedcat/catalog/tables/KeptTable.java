@@ -2,12 +2,14 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import org.jspecify.annotations.Nullable;
 
 /** A table in any of the forms in which the heap keeps it. The form changes no answer, charge or history. */
-sealed interface KeptTable permits TableState, PackedTable, PublishedTable {
+sealed interface KeptTable extends FoundTable permits TableState, PackedTable, PublishedTable {
     TableState unpacked();
 
     /** Without what only the rules need. */
+    @Override
     Table table();
 
     /** The same table as a {@link PackedTable} if it {@link #isPacked}, and otherwise as a {@link TableState}. */
@@ -24,10 +26,17 @@ sealed interface KeptTable permits TableState, PackedTable, PublishedTable {
         return this instanceof PackedTable;
     }
 
+    @Override
+    default @Nullable PackedCut packed() {
+        return isPacked() ? (PackedCut) this : null;
+    }
+
     TableName name();
 
+    @Override
     long id();
 
+    @Override
     long changedAt();
 
     long schemaId();

@@ -221,6 +221,11 @@ public final class PackedTable implements KeptTable, PackedCut {
                 name, level, commits, logHashes, tableLength, Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
+    /** Reads the first of its bytes, and gives a number without meaning. */
+    int prefetch() {
+        return bytes[offset];
+    }
+
     private ByteReader reader() {
         return new ByteReader(bytes, offset, offset + length);
     }

@@ -181,6 +181,11 @@ public final class PublishedTable implements KeptTable, PackedCut {
     }
 
     @Override
+    public long onlyPublishedSince() {
+        return base.changedAt();
+    }
+
+    @Override
     public long schemaId() {
         return base.schemaId();
     }

@@ -122,9 +122,24 @@ public final class Tables {
         return with(live.with(table));
     }
 
-    public @Nullable PackedCut findPacked(TableName name) {
-        KeptTable found = live.byName().get(name);
-        return found != null && found.isPacked() ? (PackedCut) found : null;
+    public @Nullable FoundTable lookUp(TableName name) {
+        return live.byName().get(name);
+    }
+
+    /** Reads what cuts of these tables will, and gives a number without meaning. */
+    public long prefetchCuts(List<TableName> names) {
+        List<KeptTable> found = live.byName().getAll(names);
+        long sum = 0;
+        for (int i = 0; i < found.size(); i++) {
+            KeptTable base = found.get(i).beforePublishes();
+            sum += base instanceof PackedTable packed ? packed.prefetch() : base.changedAt();
+        }
+        for (int i = 0; i < found.size(); i++) {
+            sum += found.get(i) instanceof PublishedTable table
+                    ? table.bounds().start().get(0) + table.end().get(0)
+                    : 0;
+        }
+        return sum;
     }
 
     /** It is 0 if no table has that name. */

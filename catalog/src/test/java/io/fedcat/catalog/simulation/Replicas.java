@@ -126,7 +126,7 @@ final class Replicas {
 
     /** A packed table is built anew for each who asks, and one that was published to is, around its schema. */
     private static @Nullable Object keptIn(Catalog catalog, TableName name) {
-        PackedCut packed = catalog.findPacked(name);
+        PackedCut packed = requireNonNull(catalog.lookUp(name)).packed();
         return packed == null ? Objects.requireNonNull(catalog.find(name)).schema() : packed;
     }
 }

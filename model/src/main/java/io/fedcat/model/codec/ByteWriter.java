@@ -134,6 +134,11 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Takes back all but the first so many bytes. */
+    public void truncate(int kept) {
+        size = Math.min(size, kept);
+    }
+
     public ByteWriter clear() {
         size = 0;
         return this;

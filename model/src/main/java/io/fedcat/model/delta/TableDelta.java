@@ -74,11 +74,27 @@ public final class TableDelta {
         return table.with(0, table.schema(), List.of(sources));
     }
 
+    /** Where a writer has a table's version and the bounds of one source. A publish to a log changes no other bytes. */
+    public record Places(int versionFrom, int versionTo, int boundsFrom, int boundsTo) {}
+
+    /** Writes a table as its difference from a blank one, and gives the places for the source with that index. */
+    public static Places writeWhole(ByteWriter out, Table table, int source) {
+        return write(out, blank(table.name()), table, source);
+    }
+
     public static void write(ByteWriter out, Table base, Table target) {
-        out.number(target.catalogId().bits() ^ base.catalogId().bits())
+        var unused = write(out, base, target, 0);
+    }
+
+    private static Places write(ByteWriter out, Table base, Table target, int placed) {
+        int versionFrom = out.number(
+                        target.catalogId().bits() ^ base.catalogId().bits())
                 .number(target.id())
-                .number(target.changedAt())
-                .number(target.schema().id());
+                .size();
+        int versionTo = out.number(target.changedAt()).size();
+        int boundsFrom = versionTo;
+        int boundsTo = versionTo;
+        out.number(target.schema().id());
         ListDelta.write(out, base.schema().columns(), target.schema().columns(), Column.PACKING);
         Upsert upsert = target.schema().upsert();
         out.number(target.sources().size() + (upsert == null ? 0 : KEYED));
@@ -98,7 +114,9 @@ public final class TableDelta {
                 writeOptions(out, source);
             }
             ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Field.PACKING);
+            boundsFrom = i == placed ? out.size() : boundsFrom;
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
+            boundsTo = i == placed ? out.size() : boundsTo;
             if (source.kind() == SourceKind.LOG) {
                 source.marks()
                         .write(
@@ -107,6 +125,7 @@ public final class TableDelta {
                                 source.lanes().start());
             }
         }
+        return new Places(versionFrom, versionTo, boundsFrom, boundsTo);
     }
 
     public static Table read(ByteReader in, Table base) {

@@ -50,7 +50,7 @@ final class ApiLoop extends VerticleBase {
             ConnectionMemory connectionMemory,
             ReplyMemory replies,
             QueryPool queries,
-            TableJson.Index json,
+            EncodedTables.Shared encodings,
             int loops) {}
 
     private final Shared shared;
@@ -71,7 +71,7 @@ final class ApiLoop extends VerticleBase {
                 Runtime.getRuntime().maxMemory() / 8 / shared.loops,
                 shared.security == null ? ReadQueue.LONG_TURN_NANOS : ReadQueue.SHORT_TURN_NANOS);
         ReadEndpoints reads = new ReadEndpoints(context, readQueue, services, shared.drain, shared.queries);
-        CutEndpoints cuts = new CutEndpoints(reads, shared.metrics, new EncodedTables(shared.loops, shared.json));
+        CutEndpoints cuts = new CutEndpoints(reads, shared.metrics, new EncodedTables(shared.loops, shared.encodings));
         AuthFilter authFilter = shared.security == null
                 ? new UnsecuredAuthFilter(new BrowserGuard(shared.config))
                 : new SecuredAuthFilter(

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
@@ -91,7 +92,8 @@ abstract class BinaryCut implements Read {
         for (Wanted each : wanted) {
             // Such cuts are the backlog after a fault. If they unpacked their tables, a node would be slowest just
             // then.
-            PackedCut packed = fresh.findPacked(each.table());
+            FoundTable found = fresh.lookUp(each.table());
+            PackedCut packed = found == null ? null : found.packed();
             if (packed != null) {
                 packed.writeCut(each.held(), scratch.clear());
                 copiedBytes += scratch.size();
@@ -100,7 +102,7 @@ abstract class BinaryCut implements Read {
                 encoders.add(() -> part);
                 continue;
             }
-            Table table = fresh.find(each.table());
+            Table table = found == null ? null : found.table();
             if (table == null || table.changedAt() == each.held()) {
                 byte[] part = encoded.binary(table, each.held());
                 encoders.add(() -> part);
@@ -153,8 +155,7 @@ abstract class BinaryCut implements Read {
         long tableBytes = 0;
         for (int i = 0; i < wanted.size() && tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP; i++) {
             Wanted each = wanted.get(i);
-            PackedCut packed = fresh.findPacked(each.table());
-            tableBytes += packed == null ? encoded.bytesFor(fresh.find(each.table()), each.held()) : packed.cutBytes();
+            tableBytes += encoded.bytesFor(fresh.lookUp(each.table()), each.held());
         }
         return tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP;
     }
@@ -163,15 +164,7 @@ abstract class BinaryCut implements Read {
         int start = out.size();
         writeHead(fresh, out);
         for (Wanted each : wanted) {
-            PackedCut packed = fresh.findPacked(each.table());
-            if (packed == null) {
-                encoded.writeBinary(fresh.find(each.table()), each.held(), out, memory());
-            } else {
-                if (packed.changedAt() != each.held()) {
-                    memory().growTo((long) out.size() + packed.cutBytes());
-                }
-                packed.writeCut(each.held(), out);
-            }
+            encoded.writeBinary(fresh.lookUp(each.table()), each.held(), out, memory());
         }
         served.accept(out.size() - start);
     }

@@ -1,10 +1,5 @@
 package io.fedcat.server.http;
 
-import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import io.fedcat.server.runtime.Trial;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.FormatLevel;
@@ -20,6 +15,7 @@ import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
+import io.fedcat.server.runtime.Trial;
 import io.fedcat.server.security.Requester;
 import io.fedcat.server.write.EncodedOutcome;
 import io.netty.buffer.ByteBuf;
@@ -29,11 +25,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.unix.UnixChannel;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.net.NetSocketInternal;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -54,9 +54,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private static final int BYTES_PER_WANTED = 160;
 
     private static final Trial DIRECT = new Trial("direct", 0);
- private static final ThreadLocal<ByteBuffer> OUT = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(64 << 10));
+    private static final ThreadLocal<ByteBuffer> OUT =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(64 << 10));
 
- private final String principal;
+    private final String principal;
     private final ChannelHandlerContext end;
     private final Channel channel;
     private final Requester requester;
@@ -307,20 +308,24 @@ final class CallStream extends ChannelInboundHandlerAdapter {
 
     private void transmit(ByteWriter frames) {
         int sent = 0;
- ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
- if (DIRECT.get() > 0 && queued != null && queued.totalPendingWriteBytes() == 0 && frames.size() <= 64 << 10 && channel instanceof UnixChannel unix) {
-   try {
-     sent = unix.fd().write(OUT.get().put(0, frames.array(), 0, frames.size()), 0, frames.size());
-   } catch (IOException e) {
-     channel.close();
-     return;
-   }
-   if (sent == frames.size()) {
-     return;
-   }
- }
- int bytes = frames.size() - sent;
- ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), sent, bytes));
+        ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+        if (DIRECT.get() > 0
+                && queued != null
+                && queued.totalPendingWriteBytes() == 0
+                && frames.size() <= 64 << 10
+                && channel instanceof UnixChannel unix) {
+            try {
+                sent = unix.fd().write(OUT.get().put(0, frames.array(), 0, frames.size()), 0, frames.size());
+            } catch (IOException e) {
+                channel.close();
+                return;
+            }
+            if (sent == frames.size()) {
+                return;
+            }
+        }
+        int bytes = frames.size() - sent;
+        ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), sent, bytes));
         if (!written.isDone()) {
             countUnsent(bytes);
             written.addListener(readOrClosed -> countUnsent(-bytes));

@@ -1,18 +1,18 @@
 package io.fedcat.server.http;
 
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.fedcat.model.access.Strangers;
 import io.fedcat.server.admission.QueueLimit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,10 +75,14 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         Channel channel = ((ConnectionBase) connection).channel();
         if (onListener.compareAndSet(false, true)) {
             channel.parent().pipeline().addFirst(this);
- String control = System.getProperty("fedcat.congestion");
- if (control != null) {
-   channel.parent().config().setOption(new RawUnixChannelOption("TCP_CONGESTION", 6, 13, control.length()), ByteBuffer.wrap(control.getBytes(StandardCharsets.US_ASCII)));
- }
+            String control = System.getProperty("fedcat.congestion");
+            if (control != null) {
+                channel.parent()
+                        .config()
+                        .setOption(
+                                new RawUnixChannelOption("TCP_CONGESTION", 6, 13, control.length()),
+                                ByteBuffer.wrap(control.getBytes(StandardCharsets.US_ASCII)));
+            }
         }
         if (!channel.hasAttr(COUNTED)) {
             count(channel);

@@ -1,5 +1,7 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.tables.FoundTable;
+import io.fedcat.catalog.tables.PackedCut;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.delta.Lineage;
@@ -19,6 +21,9 @@ final class EncodedTables {
     private static final Table NOTHING = TableDelta.blank(new TableName("none", "none"));
     private static final byte[] ABSENT = CutPart.ABSENT.encode(NOTHING, NOTHING);
     private static final byte[] UNCHANGED = CutPart.UNCHANGED.encode(NOTHING, NOTHING);
+
+    /** What all the caches of a node may take together. */
+    private static final long HEAP_SHARE = Runtime.getRuntime().maxMemory() / 8;
 
     private static final long MAX_BYTES = 48 << 20;
     private static final int MAX_TABLES = 128;
@@ -43,50 +48,65 @@ final class EncodedTables {
     private final long maxBytes;
     private long bytes;
 
-    /** @param loops how many event loops have a cache. Together their caches take at most an eighth of the heap. */
-    EncodedTables(int loops, TableJson.Index sharedJson) {
-        this.sharedJson = sharedJson;
-        long share = Runtime.getRuntime().maxMemory() / 8 / loops;
-        long forWholes = Math.min(MAX_BYTES, share / 4);
-        wholes = new WholeTables(forWholes);
-        maxBytes = Math.min(MAX_BYTES, share - forWholes);
+    /** The encodings that all the event loops of a node use. */
+    record Shared(WholeTables wholes, TableJson.Index json) {
+        Shared() {
+            this(new WholeTables(HEAP_SHARE / 4), new TableJson.Index());
+        }
+    }
+
+    /** @param loops how many event loops have a cache */
+    EncodedTables(int loops, Shared shared) {
+        sharedJson = shared.json;
+        wholes = shared.wholes;
+        maxBytes = Math.min(MAX_BYTES, HEAP_SHARE * 3 / 4 / loops);
     }
 
     /** Writes the shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
-    void writeBinary(@Nullable Table table, long held, ByteWriter out, ReplyMemory.Reservation memory) {
-        if (table == null || table.changedAt() == held) {
-            out.raw(table == null ? ABSENT : UNCHANGED);
+    void writeBinary(@Nullable FoundTable found, long held, ByteWriter out, ReplyMemory.Reservation memory) {
+        if (found == null || found.changedAt() == held) {
+            out.raw(found == null ? ABSENT : UNCHANGED);
             return;
         }
-        if (held == 0 && !byId.containsKey(table.id()) && wholes.copyTo(out, table)) {
+        PackedCut packed = found.packed();
+        if (packed != null) {
+            memory.growTo((long) out.size() + packed.cutBytes());
+            packed.writeCut(held, out);
+            return;
+        }
+        // Only a client that comes back gains by a lineage, and among many tables most do not.
+        boolean passing = held == 0 && byId.size() >= FEW;
+        if (held == 0 && wholes.copyTo(out, found)) {
             memory.growTo(out.size());
             return;
         }
+        Table table = found.table();
         long tableBytes = Lineage.bytesOf(table);
-        // Only a client that comes back gains by a lineage, and among many tables most do not.
-        boolean passing = held == 0 && tableBytes <= WholeTables.MAX_TABLE_BYTES && byId.size() >= FEW;
-        EncodedTable kept = kept(table, !passing && tableBytes >= MIN_TABLE_BYTES);
-        if (kept == null) {
-            int start = out.size();
-            memory.growTo(start + tableBytes);
-            Lineage.of(table).forHolderOf(held).write(out);
-            if (held == 0) {
-                wholes.keep(table, out, start);
-            }
-        } else {
+        EncodedTable kept = passing && tableBytes <= WholeTables.MAX_TABLE_BYTES
+                ? null
+                : kept(table, tableBytes >= MIN_TABLE_BYTES);
+        if (kept != null) {
             byte[] part = partOf(kept, held);
             memory.growTo((long) out.size() + part.length);
             out.raw(part);
+            return;
+        }
+        memory.growTo(out.size() + tableBytes);
+        if (held == 0) {
+            wholes.encodeTo(out, found, table);
+        } else {
+            Lineage.of(table).forHolderOf(held).write(out);
         }
     }
 
     /** About how much {@link #writeBinary} would have to read. */
-    long bytesFor(@Nullable Table table, long held) {
-        if (table == null || table.changedAt() == held) {
+    long bytesFor(@Nullable FoundTable found, long held) {
+        if (found == null || found.changedAt() == held) {
             return 0;
         }
-        int known = wholes.lengthOf(table);
-        return known > 0 ? known : Lineage.bytesOf(table);
+        PackedCut packed = found.packed();
+        int known = packed != null ? packed.cutBytes() : wholes.likelyLengthOf(found);
+        return known > 0 ? known : Lineage.bytesOf(found.table());
     }
 
     /** Like {@link #writeBinary}, but as an array, which may be shared and must not be changed. */

@@ -53,7 +53,7 @@ public final class HttpApi {
                 connectionMemory,
                 ReplyMemory.forThisProcess(),
                 new QueryPool(Math.max(1, loops / 2)),
-                new TableJson.Index(),
+                new EncodedTables.Shared(),
                 loops);
         try {
             vertx.deployVerticle(() -> new ApiLoop(shared), new DeploymentOptions().setInstances(loops))

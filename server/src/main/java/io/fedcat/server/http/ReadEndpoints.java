@@ -133,6 +133,11 @@ final class ReadEndpoints {
             }
 
             @Override
+            public List<TableName> tables() {
+                return tables;
+            }
+
+            @Override
             public void fail(Throwable failure) {
                 read.fail(failure);
             }

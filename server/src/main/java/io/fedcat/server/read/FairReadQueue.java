@@ -1,8 +1,10 @@
 package io.fedcat.server.read;
 
+import io.fedcat.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -76,6 +78,19 @@ final class FairReadQueue {
     /** The oldest read of the line that has the turn. */
     Waiting peek() {
         return turns.getFirst().waiting.getFirst();
+    }
+
+    /** Adds the tables of that line's next reads up to a ticket, until there are enough, and says how many reads those are. */
+    int addNextTables(long passed, int enough, List<TableName> tables) {
+        int reads = 0;
+        for (Waiting next : turns.getFirst().waiting) {
+            if (next.ticket > passed || Math.max(reads, tables.size()) >= enough) {
+                break;
+            }
+            next.read.tables().forEach(tables::add);
+            reads++;
+        }
+        return reads;
     }
 
     /** Removes the read that {@link #peek} shows. Its line keeps the turn, unless that was its last read. */

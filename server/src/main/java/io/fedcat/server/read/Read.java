@@ -1,6 +1,8 @@
 package io.fedcat.server.read;
 
 import io.fedcat.catalog.CatalogView;
+import io.fedcat.model.table.TableName;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A read that waits in a {@link ReadQueue}. A costly read works in short steps, between which other principals get their turns. */
@@ -12,6 +14,11 @@ public interface Read {
      * @return whether the read is done
      */
     boolean step(CatalogView fresh);
+
+    /** The tables that it will look up, which the queue fetches from memory together with those of other reads. */
+    default List<TableName> tables() {
+        return List.of();
+    }
 
     /** Called in place of any further step, if a step throws or the read cannot be served. */
     void fail(Throwable failure);

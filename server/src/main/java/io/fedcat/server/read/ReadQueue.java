@@ -1,19 +1,22 @@
 package io.fedcat.server.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import io.fedcat.server.runtime.Trial;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.admission.QueueLimit;
 import io.fedcat.server.read.FairReadQueue.Waiting;
+import io.fedcat.server.runtime.Trial;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one event loop's requests wait for the {@link ReadBarrier}. It is woken once a round, however many they are.
@@ -43,6 +46,9 @@ public final class ReadQueue {
 
     private static final int SLICES_AVERAGED = 8;
 
+    /** About as many places in memory as a processor can wait for at once. */
+    private static final int PREFETCHED_TABLES = 32;
+
     private static final Trial NAP = new Trial("nap", 0);
     private boolean napDue;
     private volatile @Nullable Thread napping;
@@ -69,6 +75,11 @@ public final class ReadQueue {
 
     private double readsPerSlice;
 
+    private final List<TableName> upcoming = new ArrayList<>();
+
+    @SuppressWarnings("UnusedVariable") // See CatalogView.prefetchCuts.
+    private long prefetched;
+
     /** For reads that all belong to one principal. */
     public ReadQueue(ScheduledExecutorService loop, ReadBarrier barrier, long maxBytes) {
         this(loop, barrier, maxBytes, LONG_TURN_NANOS);
@@ -83,7 +94,7 @@ public final class ReadQueue {
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
                 loop.execute(this::admit);
- LockSupport.unpark(napping);
+                LockSupport.unpark(napping);
             }
         });
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
@@ -131,21 +142,22 @@ public final class ReadQueue {
             needsWaking.set(true);
         }
         if (!waiting.offer(principal, new Waiting(barrier.ticket(forReader), System.nanoTime(), bytes, read))) {
-            read.fail(overloaded()); }
- if (NAP.get() > 0 && !napDue && !Thread.currentThread().getName().startsWith("fedcat-peers")) {
-   napDue = true;
-   loop.execute(this::nap);
- }
- }
+            read.fail(overloaded());
+        }
+        if (NAP.get() > 0 && !napDue && !Thread.currentThread().getName().startsWith("fedcat-peers")) {
+            napDue = true;
+            loop.execute(this::nap);
+        }
+    }
 
- private void nap() {
-   napDue = false;
-   napping = Thread.currentThread();
-   if (!behind && needsWaking.get()) {
-     LockSupport.parkNanos(1000L * NAP.get());
-   }
-   napping = null;
- }
+    private void nap() {
+        napDue = false;
+        napping = Thread.currentThread();
+        if (!behind && needsWaking.get()) {
+            LockSupport.parkNanos(1000L * NAP.get());
+        }
+        napping = null;
+    }
 
     private void admit() {
         if (!behind) {
@@ -166,6 +178,7 @@ public final class ReadQueue {
         int linesLeft = waiting.lineCount();
         long spentNanos = 0;
         boolean lineHasWholeTurn = true;
+        int prefetchedReads = 0;
         while (!behind && linesLeft > 0) {
             if (waiting.peek().ticket() > passed) {
                 waiting.markCaughtUp();
@@ -174,6 +187,7 @@ public final class ReadQueue {
                 lineHasWholeTurn = spentNanos == 0;
                 continue;
             }
+            prefetchedReads = prefetchedReads > 1 ? prefetchedReads - 1 : prefetch(fresh, passed);
             boolean emptiedLine = stepOldestRead(fresh);
             spentNanos = System.nanoTime() - startNanos;
             behind = spentNanos > turnNanos;
@@ -195,6 +209,16 @@ public final class ReadQueue {
                 needsWaking.set(false);
             }
         }
+    }
+
+    /** Among many tables, a look-up is mostly waiting for memory, and many can wait at once. Returns for how many reads. */
+    private int prefetch(CatalogView fresh, long passed) {
+        int reads = waiting.addNextTables(passed, PREFETCHED_TABLES, upcoming);
+        if (upcoming.size() > 1) {
+            prefetched += fresh.prefetchCuts(upcoming);
+        }
+        upcoming.clear();
+        return reads;
     }
 
     /** Does a step for the line that has the turn, and returns whether that has emptied the line. */

@@ -1,8 +1,8 @@
 package io.fedcat.server.read;
 
-import io.fedcat.server.runtime.Trial;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.server.runtime.Trial;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -48,9 +48,9 @@ final class RoundSpacing {
     /** The gap after a round that has been answered. */
     long afterAnsweredNanos() {
         if (GAP.get() > 0) {
- return 1000L * GAP.get();
-}
- double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
+            return 1000L * GAP.get();
+        }
+        double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
         return Math.round(IDLE_NANOS * Math.pow(2, Math.min(MAX_DOUBLINGS, Math.max(0, doublings))));
     }
 

@@ -36,7 +36,7 @@ class BinaryCutTest {
     private static final List<TableName> WIDE =
             IntStream.range(0, 3).mapToObj(i -> new TableName("wide", "t" + i)).toList();
 
-    private final EncodedTables cache = new EncodedTables(1, new TableJson.Index());
+    private final EncodedTables cache = new EncodedTables(1, new EncodedTables.Shared());
     private ReplyMemory replies = new ReplyMemory(1 << 30, System::nanoTime);
     private Catalog catalog = Catalog.EMPTY;
 
@@ -66,7 +66,7 @@ class BinaryCutTest {
         TableName held = new TableName("small", "held");
         List.of(cold, held).forEach(name -> {
             save(new CreateTable(name, columns, List.of(SourceSpec.rows("rows", "/" + name, 1))));
-            assertThat(catalog.findPacked(name)).isNotNull();
+            assertThat(requireNonNull(catalog.lookUp(name)).packed()).isNotNull();
         });
         List<Wanted> wanted = List.of(
                 new Wanted(WIDE.get(0), 0),
