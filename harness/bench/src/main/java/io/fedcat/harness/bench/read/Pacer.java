@@ -1,5 +1,6 @@
 package io.fedcat.harness.bench.read;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.harness.bench.schedule.Timeline;
@@ -20,6 +21,8 @@ final class Pacer {
     private static final int MAX_IN_A_ROW = 64;
 
     private static final boolean SPIN = Boolean.getBoolean("fedcat.spin");
+
+    private static final long NAP = Long.getLong("fedcat.nap", 0);
 
     private final ScheduledExecutorService thread;
     private final Timeline timeline;
@@ -62,7 +65,8 @@ final class Pacer {
             if (nextAt() == Timeline.NEVER) {
                 allSent.complete(null);
             } else {
-                thread.schedule(this::wake, SPIN ? 0 : nextAt() - timeline.now(), NANOSECONDS);
+                if (NAP > 0 && nextAt() > timeline.now()) { LockSupport.parkNanos(1000 * NAP); sendDue(); }
+ thread.schedule(this::wake, SPIN || NAP > 0 ? 0 : nextAt() - timeline.now(), NANOSECONDS);
             }
         } catch (RuntimeException e) {
             allSent.completeExceptionally(e);
