@@ -35,9 +35,6 @@ public final class HandOffLags {
     /** So that many tables are looked at less often, rather than at more cost. */
     private static final int REST_PER_WORK = 200;
 
-    /** It comes before the longest rest, so a million tables are looked at every few minutes. */
-    private static final int LEAST_REST_PER_WORK = 20;
-
     private record Seen(TableName name, List<SourceLag> sources) {}
 
     /** By the table's id, since a name can come back. */
@@ -56,9 +53,9 @@ public final class HandOffLags {
                     Pace pace = new Pace(behind);
                     look(catalog.get(), pace);
                     afterEach.accept(catalog.get(), pace);
-                    return pace.workedNanos();
+                    return restAfter(pace);
                 },
-                0);
+                MIN_REST_NANOS);
     }
 
     List<Activity.Lag> of(Table table, long nowMs) {
@@ -106,14 +103,15 @@ public final class HandOffLags {
                 .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), HandOffBacklog::of)));
     }
 
-    private void keepLooking(ScheduledExecutorService thread, LongSupplier look, long lastWorkNanos) {
+    private void keepLooking(ScheduledExecutorService thread, LongSupplier look, long restNanos) {
         Runnable next = () -> keepLooking(thread, look, look.getAsLong());
-        thread.schedule(
-                next,
-                Math.max(
-                        LEAST_REST_PER_WORK * lastWorkNanos,
-                        Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_PER_WORK * lastWorkNanos))),
-                NANOSECONDS);
+        thread.schedule(next, restNanos, NANOSECONDS);
+    }
+
+    private static long restAfter(Pace look) {
+        long worked = look.workedNanos();
+        long earned = Math.max(Pace.LEAST_REST_PER_WORK * worked, Math.min(MAX_REST_NANOS, REST_PER_WORK * worked));
+        return Math.max(MIN_REST_NANOS, earned - look.restedNanos());
     }
 
     private static Seen see(Table table, @Nullable Seen before, long nowMs) {

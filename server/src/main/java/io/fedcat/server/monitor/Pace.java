@@ -2,6 +2,7 @@ package io.fedcat.server.monitor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.server.runtime.CpuLoad;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -12,7 +13,14 @@ final class Pace {
     private static final long REST_NANOS = MILLISECONDS.toNanos(4);
     private static final long REST_WHILE_BEHIND_NANOS = MILLISECONDS.toNanos(100);
 
+    /** A node whose cores are busier than this takes the rest that a look earns as it goes, and not afterwards. */
+    private static final double BUSY_SHARE = 0.6;
+
+    /** So a million tables are looked at every few minutes. */
+    static final int LEAST_REST_PER_WORK = 20;
+
     private final BooleanSupplier behind;
+    private final long beganNanos = System.nanoTime();
     private long stretchBeganNanos = System.nanoTime();
     private long earlierNanos;
 
@@ -24,10 +32,16 @@ final class Pace {
     void step() {
         long worked = workedNanos();
         if (worked >= FREE_NANOS && worked - earlierNanos >= STRETCH_NANOS) {
-            LockSupport.parkNanos(behind.getAsBoolean() ? REST_WHILE_BEHIND_NANOS : REST_NANOS);
+            boolean busy = CpuLoad.OF_THIS_PROCESS.utilization() > BUSY_SHARE;
+            long restNanos = busy ? LEAST_REST_PER_WORK * STRETCH_NANOS : REST_NANOS;
+            LockSupport.parkNanos(behind.getAsBoolean() ? REST_WHILE_BEHIND_NANOS : restNanos);
             earlierNanos = worked;
             stretchBeganNanos = System.nanoTime();
         }
+    }
+
+    long restedNanos() {
+        return System.nanoTime() - beganNanos - workedNanos();
     }
 
     long workedNanos() {
