@@ -45,7 +45,10 @@ public final class ThreadAffinity {
     private enum Placement {
         FREE,
         PINNED,
-        YIELDING, APART, BACKGROUND_APART }
+        YIELDING,
+        APART,
+        BACKGROUND_APART
+    }
 
     private List<LinuxThread> loops = List.of();
     private List<LinuxThread> appliers = List.of();
@@ -113,12 +116,18 @@ public final class ThreadAffinity {
         if (next == Placement.PINNED) {
             pin(loops, cores);
         } else if (next == Placement.APART || next == Placement.BACKGROUND_APART) {
-  BitSet last = new BitSet();
-  last.set(cores.length() - 1);
-  String names = next == Placement.APART ? "JRaft.*|fedcat-(peers|raft|results).*" : "fedcat-(snap|lags|backups|quer|hist).*|C[12] .*|G1 (Conc|Ref).*|JRaft-FSM.*";
-  keepTo(LinuxThread.all().stream().filter(thread -> thread.name().matches(names)).toList(), last);
-  pin(loops, cores);
- } else if (next == Placement.YIELDING) {
+            BitSet last = new BitSet();
+            last.set(cores.length() - 1);
+            String names = next == Placement.APART
+                    ? "JRaft.*|fedcat-(peers|raft|results).*"
+                    : "fedcat-(snap|lags|backups|quer|hist).*|C[12] .*|G1 (Conc|Ref).*|JRaft-FSM.*";
+            keepTo(
+                    LinuxThread.all().stream()
+                            .filter(thread -> thread.name().matches(names))
+                            .toList(),
+                    last);
+            pin(loops, cores);
+        } else if (next == Placement.YIELDING) {
             keepTo(loops, cores.get(0, cores.length() - 1));
         }
     }
