@@ -20,7 +20,7 @@ import java.util.concurrent.locks.StampedLock;
  * <p>It is thread-safe, and no thread waits for another: one that meets a writer encodes its table itself.
  */
 final class WholeTables {
-    static final int MAX_TABLE_BYTES = 16 << 10;
+    static final int MAX_TABLE_BYTES = 64 << 10;
 
     private static final int MAX_BYTES = 128 << 20;
     private static final int PAGE_BYTES = 128 << 10;

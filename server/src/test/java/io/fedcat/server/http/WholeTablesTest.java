@@ -103,7 +103,7 @@ class WholeTablesTest {
 
     private TableName create(int number) {
         TableName name = new TableName("a", "t" + number);
-        List<ColumnSpec> columns = IntStream.range(0, number % 20 == 19 ? 1000 : 200 + number)
+        List<ColumnSpec> columns = IntStream.range(0, number % 20 == 19 ? 3000 : 200 + number)
                 .mapToObj(i -> new ColumnSpec("c" + i, ColumnType.parse("int"), i == 0))
                 .toList();
         List<SourceSpec> logs = LOGS.stream()
