@@ -24,7 +24,7 @@ public final class HttpApi {
     public static HttpApi start(NodeConfig config, @Nullable Security security, Services services) throws IOException {
         int loops = config.eventLoops() > 0
                 ? config.eventLoops()
-                : Math.min(8, Runtime.getRuntime().availableProcessors());
+                : Integer.getInteger("fedcat.loops", Math.min(8, Runtime.getRuntime().availableProcessors()));
         Vertx vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(loops)
                 .setWorkerPoolSize(Math.max(2, loops / 2))

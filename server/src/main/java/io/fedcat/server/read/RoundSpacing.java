@@ -1,5 +1,6 @@
 package io.fedcat.server.read;
 
+import io.fedcat.server.runtime.Trial;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.server.admission.RecentRate;
@@ -37,6 +38,8 @@ final class RoundSpacing {
     /** A round counts for at most this, or twice the usual time, so that an election does not look like a long distance. */
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
 
+    private static final Trial GAP = new Trial("g", 2000);
+
     private final DoubleSupplier cpuUtilization;
     private final RecentRate reads = new RecentRate(System.nanoTime());
     private long usualNanos;
@@ -64,7 +67,7 @@ final class RoundSpacing {
     /** The gap after a round that has been answered. */
     long afterAnsweredNanos() {
         if (crowded) {
-            return CROWDED_NANOS;
+            return 1000L * GAP.get();
         }
         double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
         return Math.round(IDLE_NANOS * Math.pow(2, Math.min(MAX_DOUBLINGS, Math.max(0, doublings))));

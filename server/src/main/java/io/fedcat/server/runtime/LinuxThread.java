@@ -33,6 +33,8 @@ record LinuxThread(int id, String name) {
 
         long syscall(long number, long thread, byte[] attributes, long third, long fourth) throws LastErrorException;
 
+        int setpriority(int which, int thread, int nice);
+
         int sched_setaffinity(int thread, long bytes, byte[] mask) throws LastErrorException;
     }
 
@@ -75,6 +77,8 @@ record LinuxThread(int id, String name) {
             return 0;
         }
     }
+
+    void beNice(int nice) { C.LIBRARY.setpriority(0, id, nice); }
 
     void keepTo(BitSet cores) {
         C.LIBRARY.sched_setaffinity(id, MASK_BYTES, Arrays.copyOf(cores.toByteArray(), MASK_BYTES));

@@ -43,11 +43,13 @@ public final class ThreadAffinity {
 
     private static final long YIELD_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private static final Trial PLACE = new Trial("p", -1);
+    private static final Trial NICE = new Trial("nice", 0);
+
     private enum Placement {
         FREE,
         PINNED,
-        YIELDING
-    }
+        YIELDING, APART, BACKGROUND_APART }
 
     private List<LinuxThread> loops = List.of();
     private List<LinuxThread> appliers = List.of();
@@ -56,6 +58,7 @@ public final class ThreadAffinity {
     private long sampledAtNanos = System.nanoTime();
     private long yieldUntilNanos = System.nanoTime();
     private long samples;
+    private int nice;
     private Placement placement = Placement.FREE;
     private boolean hintsRefused;
 
@@ -106,6 +109,11 @@ public final class ThreadAffinity {
         boolean busy = cores.cardinality() == loops.size()
                 && ownShare > (placement == Placement.FREE ? PIN_ABOVE : UNPIN_BELOW);
         Placement next = !busy ? Placement.FREE : starved && loops.size() > 2 ? Placement.YIELDING : Placement.PINNED;
+        next = PLACE.get() < 0 ? next : Placement.values()[PLACE.get()];
+        if (NICE.get() != nice) {
+            nice = NICE.get();
+            LinuxThread.all().stream().filter(thread -> thread.name().matches("fedcat-(snap|lags|backups|quer|hist).*|C[12] .*|G1 (Conc|Ref).*")).forEach(thread -> thread.beNice(nice));
+        }
         if (next == placement) {
             return;
         }
@@ -114,7 +122,13 @@ public final class ThreadAffinity {
         keepTo(LinuxThread.all(), cores);
         if (next == Placement.PINNED) {
             pin(loops, cores);
-        } else if (next == Placement.YIELDING) {
+        } else if (next == Placement.APART || next == Placement.BACKGROUND_APART) {
+  BitSet last = new BitSet();
+  last.set(cores.length() - 1);
+  String names = next == Placement.APART ? "JRaft.*|fedcat-(peers|raft|results).*" : "fedcat-(snap|lags|backups|quer|hist).*|C[12] .*|G1 (Conc|Ref).*|JRaft-FSM.*";
+  keepTo(LinuxThread.all().stream().filter(thread -> thread.name().matches(names)).toList(), last);
+  pin(loops, cores);
+ } else if (next == Placement.YIELDING) {
             keepTo(loops, cores.get(0, cores.length() - 1));
         }
     }
