@@ -91,6 +91,10 @@ public final class ReadBarrier {
         return fresh;
     }
 
+    boolean isCrowded() {
+        return scheduler.isCrowded();
+    }
+
     void onPass(Runnable listener) {
         listeners.add(listener);
     }

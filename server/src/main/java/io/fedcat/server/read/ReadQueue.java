@@ -51,11 +51,15 @@ public final class ReadQueue {
     private final long turnNanos;
 
     private final FairReadQueue waiting;
+    private final LoopRest rest;
     private final AtomicBoolean needsWaking = new AtomicBoolean();
     private final QueueLimit limit = new QueueLimit(MAX_WAIT_NANOS, MAX_WAIT_NANOS, System.nanoTime());
 
     /** Whether the last turn ran out of time. Another is then scheduled. */
     private boolean behind;
+
+    /** The last round whose reads have had a turn. */
+    private long servedThrough;
 
     /** How many slices in a row have ended with reads unserved that had passed the barrier. */
     private long fullSlices;
@@ -84,9 +88,11 @@ public final class ReadQueue {
         this.waiting = new FairReadQueue(maxBytes);
         this.loop = loop;
         this.barrier = barrier;
+        this.rest = new LoopRest(loop, RoundSpacing.CROWDED_NANOS, () -> !behind && barrier.passed() == servedThrough);
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
                 loop.execute(this::admit);
+                rest.end();
             }
         });
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
@@ -121,6 +127,10 @@ public final class ReadQueue {
 
     public void enter(String principal, long bytes, Read read) {
         enter(principal, bytes, read, true);
+        // The peer loop, whose reads are all the node's own, runs the rounds and must not wait for one.
+        if (barrier.isCrowded() && !principal.equals(NODE)) {
+            rest.beginSoon();
+        }
     }
 
     /** Holds a write until a majority has answered a round that began after it arrived. */
@@ -147,6 +157,8 @@ public final class ReadQueue {
     private void serveTurn() {
         needsWaking.set(true);
         long passed = barrier.passed();
+        servedThrough = passed;
+        rest.callOff();
         CatalogView fresh = barrier.fresh().view();
         long startNanos = System.nanoTime();
         if (!behind) {

@@ -61,6 +61,10 @@ final class RoundScheduler {
         return round;
     }
 
+    boolean isCrowded() {
+        return spacing.isCrowded();
+    }
+
     boolean isIdle() {
         return System.nanoTime() - lastStartNanos > IDLE_NANOS;
     }
@@ -108,7 +112,9 @@ final class RoundScheduler {
         }
         long round = started + 1;
         started = round;
-        rounds.begin(troubled, reads.sumThenReset()).whenComplete((checkpoint, failure) -> {
+        long forReads = reads.sumThenReset();
+        spacing.roundBegan(forReads, startNanos);
+        rounds.begin(troubled, forReads).whenComplete((checkpoint, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
                 spacing.roundTook(System.nanoTime() - startNanos);

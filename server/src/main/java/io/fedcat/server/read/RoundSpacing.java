@@ -2,6 +2,7 @@ package io.fedcat.server.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.server.admission.RecentRate;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -21,6 +22,12 @@ final class RoundSpacing {
 
     private static final int MAX_DOUBLINGS = 3;
 
+    /** The gap on a crowded node: one whose cores are busy, and which gets so many requests that each round serves dozens. */
+    static final long CROWDED_NANOS = MILLISECONDS.toNanos(2);
+
+    private static final double CROWDED_SHARE = 0.7;
+    private static final int CROWDED_READS_PER_SECOND = 25_000;
+
     /** Overlapping rounds start this far apart, if that puts between these many rounds in the time of one. */
     private static final long OVERLAP_GAP_NANOS = MILLISECONDS.toNanos(1);
 
@@ -31,11 +38,23 @@ final class RoundSpacing {
     private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
 
     private final DoubleSupplier cpuUtilization;
+    private final RecentRate reads = new RecentRate(System.nanoTime());
     private long usualNanos;
+    private volatile boolean crowded;
 
     /** @param cpuUtilization how busy this node's cores are, from 0 to 1 */
     RoundSpacing(DoubleSupplier cpuUtilization) {
         this.cpuUtilization = cpuUtilization;
+    }
+
+    void roundBegan(long forReads, long nowNanos) {
+        reads.add(forReads, nowNanos);
+        crowded = cpuUtilization.getAsDouble() > CROWDED_SHARE && reads.perSecond(nowNanos) > CROWDED_READS_PER_SECOND;
+    }
+
+    /** Any thread may ask. */
+    boolean isCrowded() {
+        return crowded;
     }
 
     void roundTook(long nanos) {
@@ -44,6 +63,9 @@ final class RoundSpacing {
 
     /** The gap after a round that has been answered. */
     long afterAnsweredNanos() {
+        if (crowded) {
+            return CROWDED_NANOS;
+        }
         double doublings = (cpuUtilization.getAsDouble() - IDLE_SHARE) / DOUBLING_SHARE;
         return Math.round(IDLE_NANOS * Math.pow(2, Math.min(MAX_DOUBLINGS, Math.max(0, doublings))));
     }

@@ -57,11 +57,20 @@ record LinuxThread(int id, String name) {
         return threads;
     }
 
-    /** How long it has been ready to run, but without a core. It is 0 where the kernel does not count that. */
+    /** How long it has had a core. It is 0 where the kernel does not count that. */
+    long ranNanos() {
+        return schedulerCount(0);
+    }
+
+    /** Likewise, how long it has been ready to run, but without a core. */
     long waitedNanos() {
+        return schedulerCount(1);
+    }
+
+    private long schedulerCount(int place) {
         try {
             return Long.parseLong(Files.readString(Path.of("/proc/self/task/" + id + "/schedstat"))
-                    .split(" ", -1)[1]);
+                    .split(" ", -1)[place]);
         } catch (IOException notCounted) {
             return 0;
         }

@@ -35,10 +35,13 @@ public final class ThreadAffinity {
     private static final double PIN_ABOVE = 0.55;
     private static final double UNPIN_BELOW = 0.4;
 
-    /** The part of its time that the apply thread may wait for a core. */
+    /** The part of its time that the apply thread may wait for a core, unless it keeps up. */
     private static final double STARVED_ABOVE = 0.25;
 
-    private static final long YIELD_NANOS = Duration.ofSeconds(5).toNanos();
+    /** It keeps up if it has nothing to do for this part of its time. */
+    private static final double KEEPS_UP_ABOVE = 0.15;
+
+    private static final long YIELD_NANOS = Duration.ofSeconds(2).toNanos();
 
     private enum Placement {
         FREE,
@@ -48,6 +51,7 @@ public final class ThreadAffinity {
 
     private List<LinuxThread> loops = List.of();
     private List<LinuxThread> appliers = List.of();
+    private long ranNanos;
     private long waitedNanos;
     private long sampledAtNanos = System.nanoTime();
     private long yieldUntilNanos = System.nanoTime();
@@ -119,9 +123,13 @@ public final class ThreadAffinity {
     private boolean isApplyingStarved() {
         long now = System.nanoTime();
         long waited = appliers.stream().mapToLong(LinuxThread::waitedNanos).sum();
-        if (waited - waitedNanos > STARVED_ABOVE * (now - sampledAtNanos)) {
+        long ran = appliers.stream().mapToLong(LinuxThread::ranNanos).sum();
+        double waiting = (double) (waited - waitedNanos) / (now - sampledAtNanos);
+        double running = (double) (ran - ranNanos) / (now - sampledAtNanos);
+        if (waiting > STARVED_ABOVE && 1 - waiting - running < KEEPS_UP_ABOVE) {
             yieldUntilNanos = now + YIELD_NANOS;
         }
+        ranNanos = ran;
         waitedNanos = waited;
         sampledAtNanos = now;
         return now - yieldUntilNanos < 0;

@@ -32,6 +32,22 @@ class RoundSpacingTest {
         assertThat(spacing.overlappingNanos()).isLessThan(MS);
     }
 
+    @Test
+    void roundsAreFurthestApartOnlyWhileTheCoresAreBusyAndTheReadsAreMany() {
+        assertThat(gapAt(0.9, 50)).isEqualTo(2 * MS);
+        assertThat(gapAt(0.9, 17)).isEqualTo(MS);
+        assertThat(gapAt(0.3, 50)).isEqualTo(MS / 8);
+    }
+
+    private static long gapAt(double utilization, int readsPerMs) {
+        RoundSpacing busy = new RoundSpacing(() -> utilization);
+        long began = System.nanoTime();
+        for (int ms = 0; ms < 10_000; ms++) {
+            busy.roundBegan(readsPerMs, began + ms * MS);
+        }
+        return busy.afterAnsweredNanos();
+    }
+
     private void take(int rounds, long nanos) {
         for (int i = 0; i < rounds; i++) {
             spacing.roundTook(nanos);
