@@ -18,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,43 @@ public final class CatalogChanges {
             changed.accept(name);
         }
         return next;
+    }
+
+    /**
+     * Copies what {@link #encode} gave, but invalidates the tables whose deltas are not wanted. It decodes neither names nor deltas.
+     *
+     * @param wanted is asked once for each delta, with the {@linkplain #hashOf hash} of its table's name
+     */
+    public static void copy(byte[] encoded, int from, int to, IntPredicate wanted, ByteWriter out) {
+        ByteReader in = new ByteReader(encoded, from, to);
+        in.number();
+        readClock(in);
+        in.list(ByteReader::bytes);
+        int copied = from;
+        while (in.remaining() > 0) {
+            int nameFrom = to - in.remaining();
+            in.skipText();
+            in.skipText();
+            int nameTo = to - in.remaining();
+            int length = in.upTo(in.remaining());
+            in.skip(length);
+            if (length > 0 && !wanted.test(hashOf(encoded, nameFrom, nameTo))) {
+                out.raw(encoded, copied, nameTo - copied).bytes(INVALIDATED);
+                copied = to - in.remaining();
+            }
+        }
+        out.raw(encoded, copied, to - copied);
+    }
+
+    public static int hashOf(TableName name) {
+        ByteWriter out = TableName.write(new ByteWriter(), name);
+        return hashOf(out.array(), 0, out.size());
+    }
+
+    private static int hashOf(byte[] bytes, int from, int to) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes, from, to - from);
+        return (int) sum.getValue();
     }
 
     private static byte[] delta(@Nullable Table was, @Nullable Table is, ByteWriter out) {

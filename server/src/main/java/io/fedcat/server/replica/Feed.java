@@ -22,21 +22,25 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's service to read replicas, on the peer loop. It sends nothing unasked, and it does not know which tables a replica
- * has cached. So a slow replica costs it less than a quick one.
+ * A voter's service to read replicas, on the peer loop. It sends nothing unasked, so a slow replica costs it less than a
+ * quick one.
  */
 public final class Feed {
     /** Barriers run on this loop too, so a replica that is behind catches up in small steps. */
     static final int ENOUGH_BYTES = 512 << 10;
 
     private static final int MAX_CURSORS = 1024;
+    private static final int MAX_INTERESTS = 64;
+    private static final long GONE_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final int QUERY_THREADS_PER_PRINCIPAL = 2;
     private static final byte[] NOTHING = new byte[0];
 
-    private record Cursor(long series, long sent) {}
+    private record Cursor(long series, long sent, long atNanos) {}
 
     private final ReadBarrier barrier;
     private final ReadIndexProtocol readIndex;
@@ -49,6 +53,8 @@ public final class Feed {
     private final QueryPool queryPool = new QueryPool(QUERY_THREADS_PER_PRINCIPAL);
     private final Transfers transfers = new Transfers();
     private final Map<Member, Cursor> cursors = new HashMap<>();
+
+    private final Map<Member, Interest> interests = new HashMap<>();
 
     /** @param requireServing throws while this voter may not answer clients */
     public Feed(
@@ -130,11 +136,13 @@ public final class Feed {
         Cursor cursor = cursors.get(replica);
         long applied = pull.after().index();
         long after = cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, applied) : applied;
-        RecentChanges.Run run = changes.read(after, revealed.index(), ENOUGH_BYTES);
+        Interest interest = interestOf(replica);
+        RecentChanges.Run all = changes.read(after, revealed.index(), ENOUGH_BYTES);
+        RecentChanges.Run run = all == null || interest == null ? all : all.withDeltas(interest::takeDelta);
         if (cursors.size() >= MAX_CURSORS) {
             cursors.clear();
         }
-        cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
+        cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through(), System.nanoTime()));
         boolean forked = machine.checkpoints()
                 .at(applied)
                 .filter(own -> !own.equals(pull.after()))
@@ -143,12 +151,29 @@ public final class Feed {
         if (run != null && run.through() == revealed.index()) {
             for (TableName name : pull.wanted()) {
                 if (run.entries().limit() + tables.size() < ENOUGH_BYTES) {
+                    int start = tables.size();
                     CachedTable.write(tables, revealed.catalog(), name);
+                    if (interest != null) {
+                        interest.loaded(name, tables.size() - start);
+                    }
                 }
             }
         }
         String leader = Objects.toString(machine.leader(), "");
         return new Delivery(revealed.checkpoint(), leaderReply, leader, forked, tables.toArray(), after, run).encode();
+    }
+
+    /** Null if there is no room for one more. That replica then gets every delta. */
+    private @Nullable Interest interestOf(Member replica) {
+        if (!interests.containsKey(replica)) {
+            interests.keySet().removeIf(this::isGone);
+        }
+        return interests.computeIfAbsent(replica, first -> interests.size() < MAX_INTERESTS ? new Interest() : null);
+    }
+
+    private boolean isGone(Member replica) {
+        Cursor cursor = cursors.get(replica);
+        return cursor == null || System.nanoTime() - cursor.atNanos > GONE_AFTER_NANOS;
     }
 
     private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {

@@ -3,6 +3,7 @@ package io.fedcat.server.replica;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.fedcat.catalog.CatalogChanges;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,22 @@ public final class RecentChanges implements ReplicatedCatalog.ChangeListener {
     record Run(long through, ByteBuffer entries) {
         interface Visitor {
             void visit(long index, ByteBuffer entry);
+        }
+
+        /** The same entries, in which the other tables are only invalidated. See {@link CatalogChanges#copy}. */
+        @SuppressWarnings("ByteBufferBackingArray") // The offset is heeded.
+        Run withDeltas(IntPredicate wanted) {
+            ByteWriter out = new ByteWriter(entries.limit());
+            forEach(0, (index, entry) -> {
+                int start = entry.arrayOffset();
+                int end = start + entry.limit();
+                ByteReader in = new ByteReader(entry.array(), start, end);
+                out.raw(entry.array(), start - HEADER_BYTES, Long.BYTES).frame(body -> {
+                    body.signed(in.signed()).signed(in.signed());
+                    CatalogChanges.copy(entry.array(), end - in.remaining(), end, wanted, body);
+                });
+            });
+            return new Run(through, ByteBuffer.wrap(out.toArray()));
         }
 
         /** Visits the entries above {@code after}. */
