@@ -3,6 +3,7 @@
 import unittest
 
 import polars as pl
+from pyiceberg.catalog import load_catalog
 
 import rig
 
@@ -28,3 +29,15 @@ class EditedTest(unittest.TestCase):
             self.assertEqual(scan.select(pl.len()).collect().item(), len(ports))
             self.assertEqual(loaded.scan("id = 10").to_arrow().num_rows, 0)
             self.assertEqual(scan.filter(pl.col("id") == 10).collect().height, 0)
+
+    def test_polars_reads_position_deletes_of_many_files(self) -> None:
+        shared = rig.shared()
+        table = shared.create("masked", {"id": "long", "berth": "int"}, partition_by=["berth"])
+        rows = "".join(f"{n},{n % 12}\n" for n in range(24_000))
+        shared.run("load", table, "--format", "csv", "-", stdin="id,berth\n" + rows)
+        shared.run("sql", f"DELETE FROM {table} WHERE id < 12")
+
+        # A corrected row store has them without this header, but only until a renderer has rewritten its files.
+        front = load_catalog("older", type="rest", uri=shared.url, **{"header.fedcat-format-version": "2"})
+        ids = pl.scan_iceberg(front.load_table(table)).collect()["id"]
+        self.assertEqual(sorted(ids), list(range(12, 24_000)))

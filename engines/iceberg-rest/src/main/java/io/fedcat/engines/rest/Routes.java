@@ -147,7 +147,7 @@ final class Routes implements Handler<HttpServerRequest> {
                     "expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
         }
         boolean isPython = agent.contains("PyIceberg");
-        return new Dialect(isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython);
+        return new Dialect(isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython, !isPython);
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */

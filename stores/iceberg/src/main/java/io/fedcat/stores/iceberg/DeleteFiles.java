@@ -30,13 +30,15 @@ final class DeleteFiles {
     private record Written(RoaringBitmap mask, DeleteFile file) {}
 
     private final FileIO io;
+    private final boolean mayShare;
 
     private final Map<String, Written> written = new HashMap<>();
     private @Nullable ExportedManifest manifest;
     private boolean asVectors;
 
-    DeleteFiles(FileIO io) {
+    DeleteFiles(FileIO io, boolean mayShare) {
         this.io = io;
+        this.mayShare = mayShare;
     }
 
     /**
@@ -71,7 +73,7 @@ final class DeleteFiles {
             Map<String, DeleteFile> files = asVectors
                     ? DeletionVectors.write(newFile.apply(".puffin"), changed)
                     : PositionDeletes.write(
-                            io, () -> newFile.apply(".deletes.parquet").location(), changed);
+                            io, () -> newFile.apply(".deletes.parquet").location(), changed, mayShare);
             changed.forEach(
                     (path, mask) -> written.put(path, new Written(mask, Objects.requireNonNull(files.get(path)))));
         }

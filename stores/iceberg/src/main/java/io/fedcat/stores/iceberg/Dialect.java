@@ -12,10 +12,15 @@ import io.fedcat.stores.iceberg.parquet.FileField;
  * @param readsOnlyPlainVectors whether it may be a Spark whose vectorized reader fails on Parquet's delta encodings
  * @param readsDeletionVectors whether it is known to read Iceberg's format 3. Others get dead rows as position deletes, in format 2.
  * @param mayLackSnappy its snapshots have only {@link ZstandardManifests}
+ * @param readsSharedDeletes whether one file of {@link PositionDeletes} may name several data files. Polars fails on that.
  */
 public record Dialect(
-        boolean mayBePolars, boolean readsOnlyPlainVectors, boolean readsDeletionVectors, boolean mayLackSnappy) {
-    public static final Dialect USUAL = new Dialect(false, false, true, false);
+        boolean mayBePolars,
+        boolean readsOnlyPlainVectors,
+        boolean readsDeletionVectors,
+        boolean mayLackSnappy,
+        boolean readsSharedDeletes) {
+    public static final Dialect USUAL = new Dialect(false, false, true, false, true);
 
     /** Without what makes no difference for this table. */
     public Dialect forTable(Table table) {
@@ -25,6 +30,7 @@ public record Dialect(
                                 .anyMatch(column -> column.type().kind() == ColumnType.Kind.TIME),
                 readsOnlyPlainVectors,
                 readsDeletionVectors,
-                mayLackSnappy);
+                mayLackSnappy,
+                readsSharedDeletes);
     }
 }

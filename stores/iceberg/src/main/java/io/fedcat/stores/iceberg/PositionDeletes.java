@@ -40,11 +40,12 @@ final class PositionDeletes {
 
     private PositionDeletes() {}
 
-    static Map<String, DeleteFile> write(FileIO io, Supplier<String> newPath, Map<String, RoaringBitmap> masks) {
+    static Map<String, DeleteFile> write(
+            FileIO io, Supplier<String> newPath, Map<String, RoaringBitmap> masks, boolean mayShare) {
         List<String> sorted =
                 masks.keySet().stream().sorted(Comparators.charSequences()).toList();
         Map<String, DeleteFile> files = new ConcurrentHashMap<>();
-        int count = Math.min(MOST_FILES, sorted.size());
+        int count = mayShare ? Math.min(MOST_FILES, sorted.size()) : sorted.size();
         IntStream.range(0, count).parallel().forEach(i -> {
             List<String> paths = sorted.subList(i * sorted.size() / count, (i + 1) * sorted.size() / count);
             DeleteFile file = write(io, newPath.get(), paths, masks);

@@ -59,7 +59,7 @@ final class SnapshotWriter {
         this.dialect = dialect;
         this.store = store;
         this.shared = shared;
-        this.deletes = new DeleteFiles(shared);
+        this.deletes = new DeleteFiles(shared, dialect.readsSharedDeletes());
         this.withoutSnappy = new ZstandardManifests(store.io());
     }
 
