@@ -41,3 +41,10 @@ class EditedTest(unittest.TestCase):
         front = load_catalog("older", type="rest", uri=shared.url, **{"header.fedcat-format-version": "2"})
         ids = pl.scan_iceberg(front.load_table(table)).collect()["id"]
         self.assertEqual(sorted(ids), list(range(12, 24_000)))
+
+    def test_changes_are_written_as_parquet(self) -> None:
+        shared = rig.shared()
+        table = shared.create("followed", {"id": "long"})
+        shared.ingest(table, [{"id": 7}])
+        shared.run("changes", table, shared.dir / "followed.cursor", "--parquet", shared.dir / "followed.parquet")
+        self.assertEqual(pl.read_parquet(shared.dir / "followed.parquet").rows(), [(7,)])
