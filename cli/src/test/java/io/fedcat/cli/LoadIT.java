@@ -56,6 +56,17 @@ class LoadIT extends LoadedTables {
     }
 
     @Test
+    void numbersAreReadAsDataFramesWriteThem() throws IOException {
+        create("id long; kg double", "").text();
+        load(write("a.csv", "id,kg\n1,nan\n2,inf\n3,-inf\n")).text();
+        load(write("b.csv", "id,kg\n-40.0,\n")).text();
+        load(write("c.csv", "id\n9007199254740992.0\n")).assertFailed(ExitCode.USAGE, "without a fraction");
+        load(write("d.csv", "id\n1.000\n")).assertFailed(ExitCode.USAGE, "separators of thousands");
+        assertThat(sql("SELECT id, kg::varchar FROM @ ORDER BY id"))
+                .containsExactly("-40,", "1,nan", "2,inf", "3,-inf");
+    }
+
+    @Test
     void loadedRowsAreOrdinaryRows() throws IOException {
         create("id long; name string", "sort_by: [name]").text();
         run("sql", "INSERT INTO %s VALUES (1, 'a')".formatted(table)).text();

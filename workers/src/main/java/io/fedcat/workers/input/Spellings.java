@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * How databases and spreadsheets export values, where that has one meaning. Only a user's input is read so: a log's records must read the
@@ -15,6 +16,9 @@ import java.util.Map;
  */
 final class Spellings {
     private static final ObjectWriter JSON = new JsonMapper().writer();
+
+    /** Whole numbers pass through doubles in pandas if one is null. With more digits, that may have rounded them. */
+    private static final Pattern ZERO_FRACTION = Pattern.compile("^(-?\\d{1,15})\\.0\\z");
 
     private Spellings() {}
 
@@ -26,6 +30,8 @@ final class Spellings {
         }
         return switch (type.kind()) {
             case BOOLEAN -> truth(text.strip());
+            case INT, LONG -> ZERO_FRACTION.matcher(text.strip()).replaceFirst("$1");
+            case FLOAT, DOUBLE -> floating(text.strip());
             // No base64 has a backslash.
             case BINARY -> text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : text;
             case STRING -> text;
@@ -36,7 +42,8 @@ final class Spellings {
     /** How to write a value of a type whose text has other usual forms, which may have two meanings. It is empty for any other. */
     static String advice(ColumnType type) {
         return switch (type.kind()) {
-            case INT, LONG, FLOAT, DOUBLE, DECIMAL ->
+            case INT, LONG -> ". Write numbers without units or separators of thousands, and without a fraction";
+            case FLOAT, DOUBLE, DECIMAL ->
                 ". Write numbers without units or separators of thousands, and with a decimal point";
             case DATE -> ". Write it as 2027-01-31";
             case TIME -> ". Write it as 16:30:00";
@@ -50,6 +57,15 @@ final class Spellings {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "true", "t", "yes", "1" -> "true";
             case "false", "f", "no", "0" -> "false";
+            default -> text;
+        };
+    }
+
+    private static String floating(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan", "-nan" -> "NaN";
+            case "inf", "+inf", "infinity" -> "Infinity";
+            case "-inf", "-infinity" -> "-Infinity";
             default -> text;
         };
     }
