@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         name = "purge",
         description = "Erase the bytes of a table's deleted rows, and of the old versions of its updated ones.",
         footer =
-                "%nIt rewrites and collects what it can, and then searches the stores. The exit code is 3 while any still has such a row.")
+                "%nIt rewrites and collects what it can, and then searches the stores. The exit code is 3 or 6 while any still has such a row.")
 public final class PurgeCommand extends StoreCommand {
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
