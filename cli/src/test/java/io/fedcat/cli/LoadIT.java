@@ -13,12 +13,14 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.load.Load;
 import io.fedcat.workers.turn.Turn;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,6 +66,27 @@ class LoadIT extends LoadedTables {
         load(write("d.csv", "id\n1.000\n")).assertFailed(ExitCode.USAGE, "separators of thousands");
         assertThat(sql("SELECT id, kg::varchar FROM @ ORDER BY id"))
                 .containsExactly("-40,", "1,nan", "2,inf", "3,-inf");
+    }
+
+    @Test
+    void aGzipFileGivesAllOfItsMembersOrNone() throws IOException {
+        create("id long", "").text();
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        int lastStart = 0;
+        for (String text : List.of("id\n1\n", "2\n")) {
+            lastStart = members.size();
+            try (OutputStream out = new GZIPOutputStream(members)) {
+                out.write(text.getBytes(UTF_8));
+            }
+        }
+        Path file = home.resolve("a.csv.gz");
+        byte[] damaged = members.toByteArray();
+        damaged[lastStart] = 0;
+        load(Files.write(file, damaged)).assertFailed(ExitCode.USAGE, "a.csv.gz");
+        load(Files.write(file, Arrays.copyOf(members.toByteArray(), lastStart + 5)))
+                .assertFailed(ExitCode.USAGE, "a.csv.gz");
+        load(Files.write(file, members.toByteArray())).text();
+        assertThat(sql("FROM @ ORDER BY id")).containsExactly("1", "2");
     }
 
     @Test

@@ -18,12 +18,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A CSV file, in pieces of whole records. One that is compressed is a single piece. */
 final class CsvPieces implements Pieces {
     private static final int USUAL_COMPRESSION = 5;
-    private static final int GZIP_BUFFER_BYTES = 64 << 10;
 
     private final Path path;
     private final boolean isCompressed;
@@ -124,6 +123,12 @@ final class CsvPieces implements Pieces {
     private InputStream bytesOf(FileChannel file, int piece) throws IOException {
         InputStream stored =
                 new FileRange(file, startOf(piece), extents.get(piece).end());
-        return isCompressed ? new GZIPInputStream(stored, GZIP_BUFFER_BYTES) : stored;
+        // The JDK's reader takes a damaged header of a later member for the file's end.
+        return isCompressed
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(stored)
+                        .setDecompressConcatenated(true)
+                        .get()
+                : stored;
     }
 }
