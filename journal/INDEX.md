@@ -213,6 +213,7 @@
 | [A fair yardstick](runs/a-fair-yardstick.md) | 2027-01-05 | past |  |
 | [Measuring on busy hosts](runs/busy-hosts.md) | 2027-01-05 | past |  |
 | [The check of the promises misjudged two runs](runs/the-check-of-the-promises-misjudged-two-runs.md) | 2027-01-07 | past |  |
+| [A user's test of loads, patches and shared runners](runs/a-users-test-of-loads-and-patches.md) | 2027-01-08 | past |  |
 | [The promise check at 147daedd](runs/promise-check-at-147daedd.md) | 2027-01-08 | past |  |
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
