@@ -32,7 +32,7 @@ A query with a `LIMIT` and no order read all files through Java, from their stor
 Copying this table took 1.7 s, a third of reading it through Java, and the copies serve later queries too. So the process counts the rows that such queries read, by table and columns, for ten minutes. At a sixteenth of the table, a query that has given no row
 starts over on the same cut with DuckDB's own scan, and later ones begin with that.
 
-A bare `LIMIT` is as slow as it was.
+A test shows the switch, but its gain was not timed. A bare `LIMIT` is as slow as it was.
 
 ## A table that is larger than the room
 
