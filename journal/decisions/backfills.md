@@ -65,3 +65,6 @@ With `COPIES=8` and 5 million rows, so 40 million in all, three runs in turn fro
 But DuckDB took half as long again for each row as in the table above, on a busier machine; at that table's pace it would be 40%. At 10 million rows the aim is missed, with 18, 29 and 35%.
 
 Shapes that we did not tune to, in single runs of 2 million rows on two busy cores: nested Parquet took 8.6 s against 2.2, text beyond ASCII 9.5 against 2.7, and that as CSV with line breaks 18.1 against 4.1. 5,000 CSV files of 100 rows took 6.2 s.
+
+The same 40 million rows took 10.3, 11.5 and 10.9 s from CSV, against DuckDB's 7.9, 8.1 and 9.1. Sorted from Parquet they took 25.7, 27.1 and 24.5 s, against 17.5, 17.1 and 18.3.
+Both sorts were far slower than their processor time explains, so other work probably shared the cores or the disk.
