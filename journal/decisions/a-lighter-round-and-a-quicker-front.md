@@ -6,7 +6,7 @@ Date: 2027-01-08. Area: workers. Status: in use.
 > **Choice.** A publisher checks only the lanes that need it, and reads a backlog ahead. A front records its classes, begins no export from an old cut, and does nothing whose cost grows with the retention.
 > **Deciding number.** A restarted front loads 13,911 classes. In a busy pool, 39% of the samples in native calls were checks of the whole topic.
 
-**Most of these changes have no measured gain of their own.** The one session on a VM of 32 cores had a starved host, and a bug of mine. The shared machine had a load of 100 to 200.
+**Most of these changes have no measured gain of their own.** The one series of runs on a VM of 32 cores had a starved host, and a bug of ours. The shared machine had a load of 100 to 200.
 
 ## A survey of 16e4f065
 
