@@ -35,3 +35,23 @@ The renderer writes a file again when an eighth of it is holes, when the store h
 
 - That readers would find a corrector's head. They looked only when rows had been added, so a store that was only corrected would have had no patches.
 - That one delete file for each data file would do. Scattered corrections change every mask with each batch, which is 250 uploads on the route through the row store. They now share eight files.
+- That every engine reads a shared delete file. Spark, Flink and Trino do, but Polars stops at one.
+
+## Measurements
+
+Single runs on 32 cores, beside 400,000 events a second. The new code, ea55b16f, has other work too. No answer was wrong.
+
+```sh
+bin/fedcat bench-queries tidewater --minio MINIO --no-yardstick --queries 5 --warm-up 25 --seconds 20 --corrections 10000 --correct scattered
+```
+
+| | 16e4f065 | New | New, `--corrections 25000 --correct skewed --inserts 40000` |
+|---|--:|--:|--:|
+| Corrections saved a second | 7,994 | 10,002 | 25,001 |
+| A batch, median ms | 1,201 | 409 | 673 |
+| `loadTable`, p50 and p99 ms | 124, 915 | 3.1, 65 | 5.1, 138 |
+| From an acknowledgement to an answer, p99 ms | 29,720 | 609 | 661 |
+| A count; a group-by, median ms | 4,309; 4,525 | 47; 151 | 147; 243 |
+| PostgreSQL; the SQL server, s a million events | 10.7; 29.7 | 3.9; 7.2 | 9.8; 10.9 |
+
+`loadTable` still misses its 50 ms. On two busy cores, a batch of 10,000 narrow rows took 0.7 processor seconds in PostgreSQL and 0.5 in the corrector.

@@ -43,3 +43,4 @@ A statement or an edit reads through the cache as any query does, and stores wha
 ## Tests
 
 `VouchersIT` lists an unsigned file, one with an unknown key, one of other positions, of another schema, from before a correction, and one as empty. It also has a renderer merge a false file, and changes a file without changing its CRC.
+Ten of its 13 cases failed with the check switched off. What signing costs was not timed by itself.
