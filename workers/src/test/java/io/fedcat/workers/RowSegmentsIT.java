@@ -29,6 +29,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The writers of a row store leave their rows in the cache, so that no reader needs the store. No renderer runs. */
 class RowSegmentsIT extends OnOneTable {
@@ -107,8 +109,9 @@ class RowSegmentsIT extends OnOneTable {
         }
     }
 
-    @Test
-    void aMoverTakesTheCachedFilesButNotTheirOutdatedRows() {
+    @ParameterizedTest
+    @EnumSource
+    void aMoverTakesTheCachedFilesButNotTheirOutdatedRows(Segmenting ofCorrector) {
         shipments.ingest(Shipments.ROWS, 1000);
         shipments.ingest(Shipments.ROWS, 1000);
         AtomicBoolean corrected = new AtomicBoolean();
@@ -116,7 +119,7 @@ class RowSegmentsIT extends OnOneTable {
         WorkerContext context = shipments.context("mover", event -> {
             if (event.step() == Step.CLAIMED && !corrected.getAndSet(true)) {
                 Correction late = Shipments.setStatus(1500, "late");
-                new Corrector(shipments.context("corrector").withSegmenting(Segmenting.NEVER), Shipments.ROWS)
+                new Corrector(shipments.context("corrector").withSegmenting(ofCorrector), Shipments.ROWS)
                         .apply(List.of(late));
                 shipments.expectApplied(late);
             } else if (event.step() == Step.COPIED) {
@@ -129,7 +132,10 @@ class RowSegmentsIT extends OnOneTable {
 
         eventually(() -> !mover.round() && shipments.positionsIn(Shipments.ROWS) == 0);
 
-        assertThat(copies).containsExactly("1000 rows from the cache to 'files'", "1000 rows to 'files'");
+        // Otherwise the correction is in the cache too, in a patch or a new file.
+        if (ofCorrector != Segmenting.ALWAYS) {
+            assertThat(copies).containsExactly("1000 rows from the cache to 'files'", "1000 rows to 'files'");
+        }
         shipments.assertExact();
     }
 
