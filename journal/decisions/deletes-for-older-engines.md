@@ -14,4 +14,4 @@ Known are Iceberg's Java library from 1.11 on, and PyIceberg from 0.10 on. Earli
 A file's manifest entry has the data file's whole path as both bounds, which is how releases without `referenced_data_file` match them.
 
 Spark 3.5 with Iceberg 1.5.2 read a table of 300,100 rows, two thirds of them dead in a file and in the log, rightly and with no setting. So did PyIceberg 0.11.1 and Polars 1.44.2 with the header.
-`StockEnginesLongIT` runs its Spark 3.5 in format 2. No older PyIceberg or Trino was tried, and the two formats were not timed against each other.
+`StockEnginesLongIT` has its Sparks read dead rows in both formats. No older PyIceberg or Trino was tried, and the two formats were not timed against each other.

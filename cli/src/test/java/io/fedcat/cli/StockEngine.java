@@ -19,6 +19,9 @@ import java.util.Map;
 abstract class StockEngine {
     static final Path HARNESS = Path.of("../harness").toAbsolutePath().normalize();
 
+    /** Through the second, Spark stands for the engines that cannot read deletion vectors. */
+    private static final List<String> SPARK_CATALOGS = List.of("fedcat", "format2");
+
     /** The engine reported an error, which is not a wrong answer. */
     static final class QueryFailed extends RuntimeException {
         QueryFailed(String message) {
@@ -51,10 +54,14 @@ abstract class StockEngine {
                 "-Dspark.master=local[2]",
                 "-Dspark.ui.enabled=false",
                 "-Dspark.sql.shuffle.partitions=2",
-                "-Dspark.sql.catalog.fedcat=org.apache.iceberg.spark.SparkCatalog",
-                "-Dspark.sql.catalog.fedcat.type=rest",
-                "-Dspark.sql.catalog.fedcat.cache-enabled=false"));
-        catalog.forEach((key, value) -> options.add("-Dspark.sql.catalog.fedcat." + key + "=" + value));
+                "-Dspark.sql.catalog.format2.header.fedcat-format-version=2"));
+        for (String name : SPARK_CATALOGS) {
+            String prefix = "-Dspark.sql.catalog." + name;
+            options.add(prefix + "=org.apache.iceberg.spark.SparkCatalog");
+            options.add(prefix + ".type=rest");
+            options.add(prefix + ".cache-enabled=false");
+            catalog.forEach((key, value) -> options.add(prefix + "." + key + "=" + value));
+        }
         return new Job(module, cluster, home, options, "SparkSqlLines.java");
     }
 
@@ -87,6 +94,11 @@ abstract class StockEngine {
             case "iceberg-flink" -> "CAST(%s AS BYTES) = X'%s'".formatted(column, uuid.replace("-", ""));
             default -> "%s = '%s'".formatted(column, uuid);
         };
+    }
+
+    /** Its names for the front, one for each way in which it reads dead rows. */
+    final List<String> catalogs() {
+        return name.startsWith("iceberg-spark") ? SPARK_CATALOGS : List.of("fedcat");
     }
 
     final Process process() {

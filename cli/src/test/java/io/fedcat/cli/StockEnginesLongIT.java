@@ -57,6 +57,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -284,15 +285,15 @@ class StockEnginesLongIT {
             new Editor(context).apply(changes::build);
             long rows = 28 - 2 * edit;
             long ids = sum;
-            onAll(engine -> {
-                assertThat(numbers(engine.run("SELECT count(*), sum(id) FROM fedcat.port.edited")))
-                        .as("%s", engine)
+            inAllCatalogs(name, (engine, edited) -> {
+                assertThat(numbers(engine.run("SELECT count(*), sum(id) FROM " + edited)))
+                        .as("%s on %s", edited, engine)
                         .isEqualTo(numbers(rows, ids));
-                assertThat(numbers(engine.run("SELECT count(*), min(id) FROM fedcat.port.edited")))
-                        .as("%s, which could answer from the manifests", engine)
+                assertThat(numbers(engine.run("SELECT count(*), min(id) FROM " + edited)))
+                        .as("%s on %s, which could answer from the manifests", edited, engine)
                         .isEqualTo(numbers(rows, 1));
-                assertThat(engine.run("SELECT count(*) FROM fedcat.port.edited WHERE id = 20"))
-                        .as("%s", engine)
+                assertThat(engine.run("SELECT count(*) FROM " + edited + " WHERE id = 20"))
+                        .as("%s on %s", edited, engine)
                         .isEqualTo("0");
             });
         }
@@ -470,12 +471,18 @@ class StockEnginesLongIT {
                 first.drain();
                 orders.append(stores.log(empty, empty.source("log")), 5000);
                 publisher.drain();
-                onAll(engine -> orders.answers("fedcat." + name)
-                        .forEach((query, answer) -> assertThat(engine.run(query))
-                                .as("%s on %s", engine, query)
-                                .isEqualTo(answer)));
+                inAllCatalogs(
+                        name,
+                        (engine, keyed) -> orders.answers(keyed)
+                                .forEach((query, answer) -> assertThat(engine.run(query))
+                                        .as("%s on %s", engine, query)
+                                        .isEqualTo(answer)));
             }
         }
+    }
+
+    private void inAllCatalogs(TableName name, BiConsumer<StockEngine, String> check) throws Exception {
+        onAll(engine -> engine.catalogs().forEach(catalog -> check.accept(engine, catalog + "." + name)));
     }
 
     /** It lets a query of a table with a -0.0 through. */
@@ -530,12 +537,9 @@ class StockEnginesLongIT {
 
     private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort)
             throws Exception {
-        // Spark 3.5 stands for the engines that cannot read deletion vectors.
-        Map<String, String> inFormat2 = new HashMap<>(catalog);
-        inFormat2.put("header.fedcat-format-version", "2");
         List<Callable<StockEngine>> starts = new ArrayList<>(List.of(
                 () -> StockEngine.spark("iceberg-spark", cluster, dir.resolve("spark4"), catalog),
-                () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), inFormat2),
+                () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), catalog),
                 () -> StockEngine.flink(cluster, dir.resolve("flink"), catalog)));
         String jdk = System.getenv("JAVA25_HOME");
         if (jdk != null) {
