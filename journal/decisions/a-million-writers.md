@@ -54,6 +54,13 @@ The short form on **one voter** of 8 cores with a heap of 24 GiB, beside a gener
 
 The apply thread was running, waiting for a core or paused nearly all the time in each. The longer interval makes pauses of 110 ms, so it is no default for nodes that serve cuts.
 
+**The whole million still stalls.** One run of ea55b16f on a quiet EPYC had three voters of 8 cores, those two options, backups and a profiler. Its window of 30 s followed the usual 30 s of warm-up.
+It saved 71,300 commits a second, a write waited 61 s, and 1.16 million were answered `overloaded`. Of 1,394 refusals, 646 were movers' claims that had lapsed. No answer was wrong.
+The apply threads ran for 76 to 81% of the time, and the generator's loops waited for 8.5 cores beside a collector that took 2.4. Throughout that window the writers were still taking their first claims,
+which with first publishes unpack a table each, and made 22% of the leader's applying. Why renewals came late, although they have a line of their own, is not known.
+
+`commits.json` on nodes of 2 cores of the shared Xeon, in turn, did not change: 49,461, 48,549 and 30,171 (void) hand-offs a second before, and 49,462, 51,024 and 43,619 after.
+
 ## One draft for each entry would not reach 2 kB
 
 We bounded its gain in that replay before building it, by throwaway changes that are wrong but cost nothing.

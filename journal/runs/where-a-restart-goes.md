@@ -30,3 +30,8 @@ A JVM that does nothing else loads that snapshot in 1.4 to 2.3 s, applies its fi
 | More frequent snapshots | They would gain a second, and already cost a busy node a fifth of a core. |
 
 What users lose during a restart is the margin for a second fault. [Cuts no longer depend on that.](../decisions/a-new-leader-and-a-slow-follower.md)
+
+## Under the whole Estate
+
+One run of `estate-faults.json` at ea55b16f, on a quiet EPYC, was ended by our time limit before its report. So its gaps and failed cuts are unknown. Two killed voters served after 10.6 and 11.2 s.
+By the logs, each emptied voter was cleared about 10 s after its fault, and a new leader came only after each of the four faults of a leader. Of 28 sampled seconds, the slowest saved 15,000 commits.
