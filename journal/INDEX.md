@@ -218,6 +218,7 @@
 | [A user's test of loads, patches and shared runners](runs/a-users-test-of-loads-and-patches.md) | 2027-01-08 | past |  |
 | [The promise check at 147daedd](runs/promise-check-at-147daedd.md) | 2027-01-08 | past |  |
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
+| [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
 
 ## Runs: workers
