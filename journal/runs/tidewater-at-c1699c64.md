@@ -23,3 +23,6 @@ Both builds got quicker from run to run, and the old one waited more for the hos
 A second VM had a starved host, with waits of 563 and 311 s. There `--pools 2 --fault kill-pool` at the full rate gave no report within our 105 s.
 Two runs at 10,000 events a second, side by side, hid new events for **28.5 s**, and for 11.6 s with bursts and statements. No answer was wrong. A table that is not heavy changes hands only after 10 s,
 which explains the second. We did not run the old build there, so we do not know whether the first is the host's doing or a regression.
+
+A third VM was quiet. At 10,000 events a second, new events were hidden for 14.1 s, and all was well again 15 s after the kill. **At the full rate there was again no report**, within 112 s, where about 102 should do.
+On four cores of a busy machine the small run hid events for 34.8 s, and the old build gave no report. So a regression is not excluded. Time both at the full rate, with no tight limit, and keep the logs.
