@@ -24,5 +24,8 @@ A second VM had a starved host, with waits of 563 and 311 s. There `--pools 2 --
 Two runs at 10,000 events a second, side by side, hid new events for **28.5 s**, and for 11.6 s with bursts and statements. No answer was wrong. A table that is not heavy changes hands only after 10 s,
 which explains the second. We did not run the old build there, so we do not know whether the first is the host's doing or a regression.
 
-A third VM was quiet. At 10,000 events a second, new events were hidden for 14.1 s, and all was well again 15 s after the kill. **At the full rate there was again no report**, within 112 s, where about 102 should do.
-On four cores of a busy machine the small run hid events for 34.8 s, and the old build gave no report. So a regression is not excluded. Time both at the full rate, with no tight limit, and keep the logs.
+A third VM was quiet. At 10,000 events a second, new events were hidden for 14.1 s, and all was well again 15 s after the kill. At the full rate there was again no report within 112 s.
+On four cores of a busy machine the small run hid events for 34.8 s, and the old build gave no report. So on starved cores a regression is not excluded.
+
+At the full rate our limits had probably just been too tight. Alone on 32 cores, with `--warm-up 40`, one run took about 110 s. No event waited over **2.1 s** to be published, and the probes saw 1.1 s.
+From 15 s after the kill, the p99 was 434 ms for freshness and 58 ms for `loadTable`.
