@@ -92,7 +92,7 @@ paths:
       summary: A cut of several tables at one version.
       description: |
         With `Accept: application/vnd.fedcat.cut.v2` the reply is binary, and leaves out what the client holds already.
-        See `binary-cuts.md`. There a missing table is marked absent; in JSON it is `unknown_table`. A cut at a named
+        See `model/README.md`. There a missing table is marked absent; in JSON it is `unknown_table`. A cut at a named
         pin is always JSON.
       parameters:
         - name: table
@@ -515,7 +515,7 @@ paths:
       operationId: openCallStream
       tags: [cuts]
       summary: Turn this connection into a call stream, which carries cuts and writes as frames.
-      description: "Send `Connection: upgrade` and `Upgrade: fedcat-stream-2`. call-stream.md specifies the frames."
+      description: "Send `Connection: upgrade` and `Upgrade: fedcat-stream-2`. model/README.md specifies the frames."
       responses:
         "101": {description: The connection is now a call stream.}
         "400": {$ref: "#/components/responses/Malformed"}
@@ -851,7 +851,7 @@ components:
       description: The leader's URL. Writes sent there save a hop.
       schema: {type: string, format: uri}
     Nodes:
-      description: If the request asked, the nodes between commas, each as `URL[;zone=NAME][;share=N]`. See docs/read-replicas.md.
+      description: If the request asked, the nodes between commas, each as `URL[;zone=NAME][;share=N]`. See model/README.md.
       schema: {type: string}
 
   responses:

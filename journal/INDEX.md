@@ -209,6 +209,12 @@
 | [Tidewater at c1699c64, against 16e4f065](runs/tidewater-at-c1699c64.md) | 2027-01-08 | past |  |
 | [Tidewater: 515b3763 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-08 | past |  |
 
+## Runs: stores
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [What a cut buys, against UNION ALL](runs/what-a-cut-buys.md) | 2027-01-08 | past |  |
+
 ## Runs: testing
 
 | Entry | Date | Status | Ids |

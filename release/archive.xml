@@ -30,6 +30,7 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
+        <include>*/README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>

@@ -3,7 +3,7 @@
 Date: 2027-01-08. Area: stores. Status: in use. Its cost at 400,000 events a second has not been measured.
 
 Three bad records in a thousand failed every query of a table, and each needed a handwritten commit. With `bad_records: set_aside` the publisher decodes
-every new record, writes the bad ones to the file store, and commits their positions dead with the publish. [The guide](../../docs/tables.md#bad-records) has the result.
+every new record, writes the bad ones to the file store, and commits their positions dead with the publish. [The guide](../../docs/topics.md#bad-records) has the result.
 
 ## Choices
 

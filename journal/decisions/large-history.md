@@ -47,7 +47,7 @@ The cut is the same size (the random snapshot id can move it by a byte or two), 
 its 30 seconds. That table has only its file store, with everything folded.
 Each manifest that waits for a fold adds its path, about 60 characters.
 
-[stores.md](../../docs/stores.md#a-long-history) has the newest run. One just before it, at 62e6a90 and a load of about 6, gave 315 and 316 bytes in binary,
+[stores.md](#a-later-run) has the newest run. One just before it, at 62e6a90 and a load of about 6, gave 315 and 316 bytes in binary,
 and slowest folds of 592 and 245 ms.
 
 ## What does grow
@@ -56,3 +56,18 @@ Listing, choosing files to compact and collecting all read every manifest. For t
 a pass. For a query it is 2 s before the first file can be ruled out, because our files are not partitioned, and so no manifest
 can be skipped. Manifests never change, so a long-lived engine could cache them. [Ours now do](planning-from-memory.md). Reading eight at once has since
 brought the 2,072 ms down to 1,198 ms, in one run on a busy machine.
+
+## A later run
+
+A cut does not grow with the history. Listing and collecting do. This is one run at 7ca8048, on 8 cores of a busy machine, with real metadata and empty files.
+
+| | 1,000 files (0.2 TB) | 200,000 files (40 TB) |
+|---|--:|--:|
+| A cut's bytes: JSON, binary | 1,592, 314 | 1,595, 317 |
+| Folding 256 manifests: median, slowest of 110 | 154, 599 ms | 126, 309 ms |
+| Listing every file | 108 ms | 343 ms |
+| Collecting after those folds, and again | 4.3, 0.9 s | 7.4, 2.9 s |
+
+```sh
+./mvnw -Dquick test -pl stores/iceberg -am -Dtest=LargeHistoryMeasurement -Dsurefire.failIfNoSpecifiedTests=false
+```

@@ -126,3 +126,25 @@ it for the median. The limit of 12 replicas is a guess; we tried the leader with
 
 Torture found no violation in four runs with replicas, of 2.4 million operations and 173 faults, and reported the planted bug under 3.3 and 5.1. With the check for L's own quorum
 taken out, `ReplicaRoundsTest` fails, but the random walks do not.
+
+## How a replica answers
+
+A replica starts with only the keys and grants. For each batch of reads it **pulls** from a voter the new changes, and the tables that it lacks. So a miss costs no further round trip.
+A majority [confirms every cut](#why-it-is-safe) after it was asked for:
+
+| When | The replica pulls from | Round trips |
+|---|---|---|
+| there are up to 12 replicas | the leader, while it asks enough followers for their terms | one |
+| there are more, or those voters are silent | a voter in its zone, preferably a follower, which runs a majority round | two |
+
+It leaves a voter that fails, is silent for 80 ms, or is twice as slow as another in that zone.
+
+It answers new cuts, the clock, keys, grants and waits for a table's next change itself. Writes go to the leader.
+Other requests go to a voter in the sender's name, after a round, and also to another if the first is silent for 300 ms.
+
+- For replicas, a voter keeps about two minutes of changes, in at most a thirty-second of its heap and 32 MiB. A replica empties its cache if it falls further behind,
+  or is the only one and is away for over three seconds.
+- A replica whose link cannot carry the commits refuses reads until it has caught up. It then has one pull under way, which lasts while bytes keep coming, and costs the voters
+  [about 3 Mbit/s](read-replicas.md#a-thin-link), as `harness/thin-link` shows.
+
+Java tests use `LocalCluster.in(dir).replicas(2)`, or `addReplica()`, which takes one of a proxied cluster's `spareNodes`.

@@ -128,7 +128,7 @@ One or two runs each, on a shared machine, of the stores, workers and engines as
 | A wrong or silent store at `table create` | reported within 10 s | 7.6 s for a whole command, on a busy machine | reached |
 | [From the log into files](workers-before-segments.md#one-large-table) | 400,000 events/s for five minutes, with hand-offs keeping up | no event stayed over 42 s; 1.5 cores, 2.4 GB | reached |
 | | the same, beside heavy other work | 47 s; 1.8 cores. An earlier commit took 84 s once, and nothing was mended | reached, but not always |
-| [40 TB in 200,000 files](../../docs/stores.md#a-long-history) | a cut is no larger, and folding keeps up | 317 bytes against 314; the slowest fold took 309 ms | reached |
+| [40 TB in 200,000 files](../decisions/large-history.md#a-later-run) | a cut is no larger, and folding keeps up | 317 bytes against 314; the slowest fold took 309 ms | reached |
 | [A query's memory](../../docs/querying.md#speed-and-memory) | does not grow with the table | 228 MB for 1,000 files, 354 for 20,000 and 395 for 200,000 | **missed**, by a little |
 | [A scan of history](queries-before-warm-engines.md#history-in-local-files) | 1.2 times a direct one | DuckDB 1.02 to 1.10, Spark 0.84 to 1.00, Trino 0.97 to 1.03 | reached on a local disk |
 | [An old day, a count, five minutes and a group-by](queries-before-warm-engines.md#a-table-in-three-stores) of three stores, at `5895d78` | 1.5 times the same rows in files, plus 50 ms | medians of 82, 102, 117 and 366 ms in the slowest of four runs, against limits of 136, 108, 151 and 484 | reached at the median |
@@ -140,7 +140,7 @@ One or two runs each, on a shared machine, of the stores, workers and engines as
 | [`loadTable`](../decisions/a-front-that-keeps-up.md#measured), 1,000 a second at 400,000 events/s, at `5f8c9f3` | p99 of 250 ms on 8 cores, and never stale | 309 ms on Kafka and 537 to 1,619 ms on the local log, with the writers on the same 8 cores; 61 ms at 50,000 events/s. Never stale | **missed** |
 | [Stock Trino through the front](../decisions/a-front-that-keeps-up.md#measured), at `5f8c9f3` | events visible within 1 s at p99 | 0.18 s, against 60 s through Iceberg's Kafka Connect sink | reached |
 | | at most 1.5 times the sink's query time | 1.9 times, in both runs | **missed** |
-| [A plain `UNION ALL`](../../docs/real-stores.md#what-a-cut-buys-you) | shown beside a cut | 49 of 100 answers wrong, against 0 of 50 | reached |
+| [A plain `UNION ALL`](what-a-cut-buys.md) | shown beside a cut | 49 of 100 answers wrong, against 0 of 50 | reached |
 | TPC-H queries 1, 4, 6 and 12 (`TpchLongIT`) | the same answers while rows move | the same, at a scale of 0.01 | reached |
 | The demo and torture on Kafka and PostgreSQL (`RealDemoLongIT`, `RealStoresLongIT`) | pass | they do | reached |
 | `bin/fedcat demo` | about a minute | 58 s at `7ca8048`, after a first build of 79 s that downloads 241 MB | reached |

@@ -130,7 +130,7 @@ ends, every request is retried until it has an outcome, so the judge knows every
 | 10.1 to 10.3 replicas' answers | All of the above. Replicas that are cut off with a minority of the voters count as stranded. | `MajorityCheck` |
 | 10.4, 10.5 replicas serve | While a fault that spares a majority is the only one, each replica that it spares gives a cut. So does one that reaches a single voter. After healing, each also saves a commit. | `Nemesis`, `ReplicaFaults`, `Operator` |
 | 10.6 replicas are listed | Within 15 s of each healing, and of a replica's leaving, every voter lists exactly those that run. | `Operator` |
-| [zones](../../docs/read-replicas.md#how-clients-choose-a-node) | While a zone with a minority of the voters is lost, the others serve, and so do their replicas. A Java client of the lost zone gets a cut. | `ZoneFaults` |
+| [zones](../../model/README.md#how-clients-choose-a-node) | While a zone with a minority of the voters is lost, the others serve, and so do their replicas. A Java client of the lost zone gets a cut. | `ZoneFaults` |
 | [the front](../../docs/promises.md#the-iceberg-rest-front) | A snapshot has the schema and the rows of the version that its id names. It has every change that anybody knew of before it was asked for, and no later snapshot or cut is older. A named version gives that version. | `FrontCheck`, `RowCheck` |
 | [the cache](../../docs/cache.md#what-you-can-rely-on) | Harm to its files never gives a wrong row. A scan may fail only on a file that was harmed while it ran or, through a front, up to 25 s before it asked. | `RowCheck`, `CacheDamage` |
 | 11.1 backups | A backup has every commit saved before it. Every cut from any node of the restored cluster equals the replay at the backup's version. | `RestoreCheck`, `Restoration` |

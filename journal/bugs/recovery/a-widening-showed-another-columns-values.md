@@ -14,5 +14,5 @@ because they too must refuse work in flight. So nothing told them from one.
 
 **Test.** `LogStoreContract.onlyARemapShowsWhatAnIngestSentForAnotherColumn`, and `LogSourceTest.recordsThatComeBackReadAsTheyDid`.
 
-**Cost.** Such a field has two more flags and one more number in [binary cuts](../../../docs/binary-cuts.md), snapshots and backups, and one more key in JSON. Other fields are encoded as before.
+**Cost.** Such a field has two more flags and one more number in [binary cuts](../../../model/README.md#binary-cuts), snapshots and backups, and one more key in JSON. Other fields are encoded as before.
 Fields that an earlier release widened have no `kept_from`, and read as they did.

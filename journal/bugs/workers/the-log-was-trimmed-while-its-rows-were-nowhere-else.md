@@ -9,7 +9,7 @@ older copy. It did the same when a hand-off's data file was gone, and it trimmed
 
 **Cause.** The collector looked only at row stores, and took an outage for no evidence. A local log tested a lane's mark only if the lane had grown.
 
-**Fix.** [The survey](../../../docs/workers.md#the-survey): `Stores.requireSound` checks every source against a cut that is read after the
+**Fix.** [The survey](../../../workers/README.md#the-survey): `Stores.requireSound` checks every source against a cut that is read after the
 retention. After any failure nothing is freed, no hold moves and nothing is vacated. Data files at a source's former locations are
 looked for too. `LocalLog.check` tests idle lanes, and refuses one that is trimmed past `start`. A publisher does that only in a turn's first round.
 

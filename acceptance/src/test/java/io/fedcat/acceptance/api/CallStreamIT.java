@@ -32,7 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Holds a node to docs/call-stream.md where the Java client would never take it. */
+/** Holds a node to model/README.md where the Java client would never take it. */
 class CallStreamIT {
     private static final TableName WIDE = TableName.parse("a.wide");
     private static final byte[] COLD_CUT = Wanted.encode(List.of(new Wanted(WIDE, 0)));

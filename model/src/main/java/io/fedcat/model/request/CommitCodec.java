@@ -13,7 +13,7 @@ import io.fedcat.model.table.TableName;
 import java.util.List;
 
 /**
- * The binary form of a commit, which {@code docs/call-stream.md} specifies. Every node reads every commit, so the changes
+ * The binary form of a commit, which {@code model/README.md} specifies. Every node reads every commit, so the changes
  * that come by the thousand have a form of their own. The others are their JSON.
  */
 public final class CommitCodec {

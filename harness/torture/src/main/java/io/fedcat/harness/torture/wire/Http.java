@@ -83,7 +83,7 @@ public final class Http implements AutoCloseable {
         return recorder.now();
     }
 
-    /** Opens a call stream to that catalog, and gives the reply that has its socket; see docs/call-stream.md. */
+    /** Opens a call stream to that catalog, and gives the reply that has its socket; see model/README.md. */
     Future<HttpClientResponse> stream(Node node, String catalog, @Nullable String level) {
         RequestOptions upgrade = new RequestOptions()
                 .setURI(Frames.PATH)
