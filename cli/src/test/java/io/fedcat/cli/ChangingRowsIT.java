@@ -21,7 +21,7 @@ class ChangingRowsIT {
     private static final Pattern WORD = Pattern.compile("\"([^\"]*)\"|(\\S+)");
 
     @ParameterizedTest
-    @ValueSource(strings = {"changing-rows.md", "keyed-tables.md"})
+    @ValueSource(strings = {"changing-rows.md", "keyed-tables.md", "ingest.md"})
     void everyCommandWorksAndPrintsWhatTheGuideSays(String page, @TempDir Path dir) throws IOException {
         String guide = Files.readString(Path.of("..", "docs", page));
         StringBuilder output = new StringBuilder();
