@@ -37,3 +37,27 @@ that somebody else patches it, and so that the entry point is `bin/fedcat` and t
 
 We first copied the jars to the launcher's directory ourselves, and hid them from Jib with the scope `provided`. The image built and the chart's tests passed, but the drill's
 voters died at once: Vert.x's list of versions also sets the scope of some Netty jars, which were left out. Jib now lays out the jars, and the launcher looks there.
+
+## Probes and tests
+
+| Pod | Ready | Restarted |
+|---|---|---|
+| voter, read replica | while `/readyz` says that it can serve a cut | if `/healthz` fails for two minutes. One that only waits for other voters is left alone. |
+| SQL server, Iceberg front | once its port is open | if the port is closed for a minute |
+| workers | no probe | if the process ends. The others take over from one that hangs. |
+
+| Test | Shows |
+|---|---|
+| `ChartLongIT`, under `-Plong` | Helm 3.21 renders the chart with seven sets of values. Every field is one that Kubernetes's types have, and the node reads its generated configuration. |
+| `release/kubernetes/drill`, by hand | The rendered pods run from the image, secured, as their user and on a read-only root, each in a network namespace of its own. It founds the cluster, checks the probes, queries through the SQL server, restarts containers, replaces a pod while another voter is down, and replaces a disk. |
+
+The drill's image was built on Debian 12 with its OpenJDK 17, because no image registry was within reach. A script of ours stood in for the kubelet.
+
+```sh
+./mvnw verify -Dquick -Plong,image -pl release/kubernetes -am -Dit.test=ChartLongIT -Dfailsafe.failIfNoSpecifiedTests=false
+sudo release/kubernetes/drill release/kubernetes/target/{fedcat-image.tar,founding.yaml,serving.yaml}
+```
+
+Not tested: any Kubernetes API server, scheduler or container runtime; `helm install` and `helm upgrade`; the `kubectl` and `crane` commands above;
+the default base image; real volumes, and `witnessHostPath`; the cluster's DNS, and pods that change their addresses; rolling updates and evictions; changing the
+number of voters; the limits on memory; and processors other than x86-64.
