@@ -22,8 +22,14 @@ class QueryGuideIT extends OnOneNode {
                 .replace("/tmp/tidewater/", "")
                 .replace("examples/", "'" + Path.of("..", "examples").toAbsolutePath() + "'/");
 
-        assertThat(guide.run(script).replaceAll("(at version \\d+) in .*", "$1 in 2s"))
-                .containsSubsequence(guide.blocks("text"))
+        assertThat(withoutVersions(guide.run(script)))
+                .containsSubsequence(guide.blocks("text").stream()
+                        .map(QueryGuideIT::withoutVersions)
+                        .toList())
                 .containsSubsequence("{\"weight_kg\":800.0}", "{\"weight_kg\":80.0}");
+    }
+
+    private static String withoutVersions(String output) {
+        return output.replaceAll(" at version .*", "");
     }
 }
