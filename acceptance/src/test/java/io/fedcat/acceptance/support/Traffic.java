@@ -12,6 +12,7 @@ import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Cut;
@@ -76,6 +77,22 @@ public final class Traffic implements AutoCloseable {
                     .ifPresent(cut -> {
                         ledger.seen(cut, newest, node);
                         lastServed.put(node, cut.version());
+                    });
+        });
+    }
+
+    /** Likewise on a client's call stream, and without waiting for one cut before asking for the next. */
+    public void readThrough(FedcatClient reader, LocalNode node) {
+        repeat(BRISK, () -> {
+            long newest = ledger.newest();
+            var unused = reader.cut(events.name())
+                    .thenAccept(cut -> ledger.seen(cut.cut(), newest, "a stream to " + node))
+                    .exceptionally(failure -> {
+                        if (!(failure.getCause() instanceof CatalogException refusal
+                                && refusal.code().httpStatus() == 503)) {
+                            failures.add(failure);
+                        }
+                        return null;
                     });
         });
     }
