@@ -38,7 +38,7 @@ final class ClaimKeeper {
 
     HeldClaim keep(Claim claim) {
         HeldClaim held = new HeldClaim(claim, writer);
-        loop.execute(() -> schedule(held));
+        loop.execute(() -> schedule(held, writer.reckonedClockMs() - (claim.expiresAtMs() - claim.ttlMs())));
         return held;
     }
 
@@ -46,8 +46,10 @@ final class ClaimKeeper {
         closed = true;
     }
 
-    private void schedule(HeldClaim held) {
-        loop.after(held.claim().ttlMs() / RENEWALS_PER_LIFETIME, () -> fallDue(held));
+    /** @param usedMs how much of its lifetime may have passed already, since a busy catalog's answer comes late */
+    private void schedule(HeldClaim held, long usedMs) {
+        long periodMs = held.claim().ttlMs() / RENEWALS_PER_LIFETIME;
+        loop.after(Math.max(0, periodMs - Math.max(0, usedMs)), () -> fallDue(held));
     }
 
     private void fallDue(HeldClaim held) {
@@ -72,15 +74,17 @@ final class ClaimKeeper {
         if (batch.isEmpty()) {
             return;
         }
-        writer.submit(new RenewClaims(batch.stream().map(HeldClaim::token).toList()))
+        long sentAtMs = writer.reckonedClockMs();
+        writer.renew(new RenewClaims(batch.stream().map(HeldClaim::token).toList()))
                 .whenComplete((outcome, failure) -> loop.execute(() -> {
+                    long usedMs = writer.reckonedClockMs() - sentAtMs;
                     if (outcome instanceof Outcome.Saved<Receipt.Renewed> saved) {
-                        renewed(batch, new HashSet<>(saved.receipt().ended()));
+                        renewed(batch, new HashSet<>(saved.receipt().ended()), usedMs);
                     } else if (isForbidden(outcome, failure)) {
-                        renewed(batch, batch.stream().map(HeldClaim::token).collect(Collectors.toSet()));
+                        renewed(batch, batch.stream().map(HeldClaim::token).collect(Collectors.toSet()), usedMs);
                     } else if (failure != null) {
                         // Its credential was turned down, which takes longer to mend than an election does.
-                        batch.forEach(this::schedule);
+                        batch.forEach(held -> schedule(held, 0));
                     } else {
                         // The catalog clock stands still without a majority, so the claims may well be live yet.
                         batch.forEach(this::fallDue);
@@ -95,10 +99,10 @@ final class ClaimKeeper {
                 : outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.FORBIDDEN;
     }
 
-    private void renewed(List<HeldClaim> batch, Set<Long> ended) {
+    private void renewed(List<HeldClaim> batch, Set<Long> ended, long usedMs) {
         for (HeldClaim held : batch) {
             if (!ended.contains(held.token())) {
-                schedule(held);
+                schedule(held, usedMs);
             } else if (held.isRenewing()) {
                 held.stopRenewing();
                 held.lost().complete(null);

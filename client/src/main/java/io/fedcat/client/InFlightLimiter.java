@@ -1,14 +1,28 @@
 package io.fedcat.client;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Lets only so many calls be under way, and starts the others in order as those end. Any thread may use it. */
+/**
+ * Lets only so many calls be under way, and starts the others as those end, the oldest request first. So a request that is tried
+ * again keeps its place. Any thread may use it.
+ */
 final class InFlightLimiter {
-    private final Queue<Runnable> waiting = new ArrayDeque<>(2);
+    private record Waiting(long bornMs, long arrival, BooleanSupplier hasTimeLeft, CompletableFuture<Void> turn) {}
+
+    private static final Comparator<Waiting> OLDEST_FIRST =
+            Comparator.comparingLong(Waiting::bornMs).thenComparingLong(Waiting::arrival);
+
+    private final NavigableSet<Waiting> byAge = new TreeSet<>(OLDEST_FIRST);
+    private final Map<Long, Waiting> byArrival = new LinkedHashMap<>(2);
+    private long arrivals;
     private int free;
     private boolean starting;
 
@@ -16,11 +30,17 @@ final class InFlightLimiter {
         this.free = size;
     }
 
-    <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> call) {
+    /**
+     * @param bornMs when the request's id was made
+     * @param hasTimeLeft a call that has none must end as it starts. It goes first, so that older ones cannot keep its caller waiting
+     */
+    <T> CompletableFuture<T> admit(long bornMs, BooleanSupplier hasTimeLeft, Supplier<CompletableFuture<T>> call) {
         CompletableFuture<Void> turn = new CompletableFuture<>();
         CompletableFuture<T> result = turn.thenCompose(unused -> call.get()).whenComplete((unused, failure) -> ended());
         synchronized (this) {
-            waiting.add(() -> turn.complete(null));
+            Waiting waiting = new Waiting(bornMs, arrivals++, hasTimeLeft, turn);
+            byAge.add(waiting);
+            byArrival.put(waiting.arrival, waiting);
         }
         startWhatFits();
         return result;
@@ -41,17 +61,21 @@ final class InFlightLimiter {
             }
             starting = true;
         }
-        for (Runnable start = next(); start != null; start = next()) {
-            start.run();
+        for (Waiting call = next(); call != null; call = next()) {
+            call.turn.complete(null);
         }
     }
 
-    private synchronized @Nullable Runnable next() {
-        starting = free > 0 && !waiting.isEmpty();
+    private synchronized @Nullable Waiting next() {
+        starting = free > 0 && !byAge.isEmpty();
         if (!starting) {
             return null;
         }
         free--;
-        return waiting.remove();
+        Waiting first = byArrival.values().iterator().next();
+        Waiting next = first.hasTimeLeft.getAsBoolean() ? byAge.first() : first;
+        byAge.remove(next);
+        byArrival.remove(next.arrival);
+        return next;
     }
 }

@@ -13,6 +13,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.OutcomeJson;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.RenewClaims;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
@@ -71,6 +72,23 @@ final class Writer {
                 .thenCompose(outcome -> outcome);
     }
 
+    /**
+     * Does not wait for a new reading, since a node that has too many cuts to serve sheds reads. An id that is too old is
+     * answered as forgotten, with a reading for the next try.
+     */
+    CompletableFuture<Outcome<Receipt.Renewed>> renew(RenewClaims renewal) {
+        Reading last = reading;
+        return System.nanoTime() - last.takenAtNanos < USABLE_READING_NANOS
+                ? submit(RequestId.random(last.clockMs), renewal, true)
+                : submit(renewal);
+    }
+
+    /** What the catalog clock shows now, if it has run without a stop since the last reading. */
+    long reckonedClockMs() {
+        Reading last = reading;
+        return last.clockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.takenAtNanos);
+    }
+
     /** After a restore, the old reading keeps the restored catalog from taking what was meant for the old one. */
     private RequestId idForUnsent(Throwable failure) {
         Reading last = reading;
@@ -107,10 +125,7 @@ final class Writer {
         } catch (CatalogException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
-        long startedAtNanos = System.nanoTime();
-        Supplier<CompletableFuture<Reply>> call =
-                () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
-        return inTurn(request, call).handle((reply, failure) -> {
+        return sendInTurn(id, request, submission).handle((reply, failure) -> {
             if (failure != null) {
                 return unknown(id, failure);
             }
@@ -120,11 +135,15 @@ final class Writer {
         });
     }
 
-    private CompletableFuture<Reply> inTurn(Request<?> request, Supplier<CompletableFuture<Reply>> call) {
-        if (request.byMover()) {
-            return moversWindow.admit(call);
+    private CompletableFuture<Reply> sendInTurn(RequestId id, Request<?> request, byte[] submission) {
+        long startedAtNanos = System.nanoTime();
+        Supplier<CompletableFuture<Reply>> call =
+                () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
+        if (!(request instanceof Commit || request instanceof AcquireClaim)) {
+            return call.get();
         }
-        return request instanceof Commit || request instanceof AcquireClaim ? window.admit(call) : call.get();
+        return (request.byMover() ? moversWindow : window)
+                .admit(id.bornMs(), () -> caller.hasTimeLeft(startedAtNanos), call);
     }
 
     /** Writes that start together share one reading. */

@@ -12,10 +12,10 @@ class InFlightLimiterTest {
     void aLongLineWaitsForACallToEndHoweverItEnds() {
         InFlightLimiter window = new InFlightLimiter(2);
         CompletableFuture<Integer> first = new CompletableFuture<>();
-        CompletableFuture<Integer> failed = window.admit(() -> first);
-        CompletableFuture<Integer> stuck = window.admit(CompletableFuture::new);
+        CompletableFuture<Integer> failed = window.admit(0, () -> true, () -> first);
+        CompletableFuture<Integer> stuck = window.admit(0, () -> true, CompletableFuture::new);
         List<CompletableFuture<Integer>> line = IntStream.range(0, 50_000)
-                .mapToObj(i -> window.admit(() -> CompletableFuture.completedFuture(i)))
+                .mapToObj(i -> window.admit(0, () -> true, () -> CompletableFuture.completedFuture(i)))
                 .toList();
         assertThat(line).noneMatch(CompletableFuture::isDone);
 

@@ -39,6 +39,8 @@ final class BackupFile {
             throw ExitCode.FAILED.failure("there is no directory " + directory);
         }
         try (BackupDraft draft = new BackupDraft(directory, "backup-")) {
+            // A signal ends the process without closing the draft.
+            draft.file().toFile().deleteOnExit();
             take.accept(draft.file());
             DataDirectory.sync(draft.file());
             Backup.Outline backup = read(draft.file());
