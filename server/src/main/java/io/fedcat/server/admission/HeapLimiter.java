@@ -17,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,10 @@ public final class HeapLimiter {
     /** What is in use counts garbage too, so a lower limit would stall commits whenever the garbage collector is behind. */
     private static final double MAX_IN_USE = 0.9;
 
-    private static final long COLLECT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** G1 only marks when it is asked to collect. It frees the garbage in the pauses that follow, and a new marking cancels those. */
+    private static final int REST_IN_MARKINGS = 4;
 
     /** Generous guesses at what a definition takes, for which the size of its request is no guide. */
     private static final int BYTES_PER_LANE = 24;
@@ -40,6 +44,8 @@ public final class HeapLimiter {
     private static final int BYTES_PER_ALTER = 4 << 20;
 
     private final OldHeap heap;
+    private final Runnable collect;
+    private final LongSupplier nanos;
     private final long maxBytes;
 
     /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
@@ -49,10 +55,17 @@ public final class HeapLimiter {
     private long collections;
     private long leastSinceCollection;
     private long unmeasuredAtLastCheck;
-    private long collectAtNanos = System.nanoTime();
+    private long collectAtNanos;
 
     public HeapLimiter(OldHeap heap) {
+        this(heap, System::gc, System::nanoTime);
+    }
+
+    HeapLimiter(OldHeap heap, Runnable collect, LongSupplier nanos) {
         this.heap = heap;
+        this.collect = collect;
+        this.nanos = nanos;
+        collectAtNanos = nanos.getAsLong();
         maxBytes = (long) (MAX_IN_USE * heap.mostBytes());
 
         freeBytes = maxBytes;
@@ -118,7 +131,7 @@ public final class HeapLimiter {
         // Much of it may be garbage, which a node that takes no commits would have no reason to collect.
         // The collection starts halfway to the limit, so that garbage alone does not get there while it runs.
         leastSinceCollection = Math.min(leastSinceCollection, inUse);
-        if (inUse >= (leastSinceCollection + maxBytes) / 2 && System.nanoTime() - collectAtNanos >= 0) {
+        if (inUse >= (leastSinceCollection + maxBytes) / 2 && nanos.getAsLong() - collectAtNanos >= 0) {
             if (inUse > 0.9 * maxBytes) {
                 LOG.warn(
                         "{} MiB of the heap are in use. At {} MiB a leader turns commits and claims away.",
@@ -126,8 +139,10 @@ public final class HeapLimiter {
                         maxBytes >> 20);
             }
             leastSinceCollection = Math.min(inUse, maxBytes);
-            collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
-            System.gc();
+            long beganNanos = nanos.getAsLong();
+            collect.run();
+            long endedNanos = nanos.getAsLong();
+            collectAtNanos = endedNanos + Math.max(LEAST_REST_NANOS, REST_IN_MARKINGS * (endedNanos - beganNanos));
         }
     }
 }

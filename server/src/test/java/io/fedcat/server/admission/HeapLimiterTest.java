@@ -1,5 +1,6 @@
 package io.fedcat.server.admission;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +19,10 @@ import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class HeapLimiterTest {
@@ -57,6 +61,22 @@ class HeapLimiterTest {
                 .doesNotThrowAnyException();
         assertThatThrownBy(() -> admit(publish, pool("G1 Eden Space", 0, 0), pool("G1 Old Gen", 950, 100)))
                 .isInstanceOf(CatalogException.class);
+    }
+
+    @Test
+    void aLongMarkingIsFollowedByTimeToFreeWhatItFound() {
+        AtomicLong seconds = new AtomicLong();
+        List<Long> markingsAt = new ArrayList<>();
+        HeapLimiter limiter = new HeapLimiter(
+                new OldHeap(List.of(pool("G1 Eden Space", 0, 0), pool("G1 Old Gen", 950, 100))),
+                () -> markingsAt.add(seconds.getAndAdd(7)),
+                () -> TimeUnit.SECONDS.toNanos(seconds.get()));
+
+        for (; seconds.get() < 80; seconds.incrementAndGet()) {
+            limiter.check();
+        }
+
+        assertThat(markingsAt).containsExactly(0L, 35L, 70L);
     }
 
     private static void admitWith(MemoryPoolMXBean... pools) {
