@@ -184,6 +184,7 @@
 | [A million tables: the state machine's runs](runs/a-million-tables.md) | 2027-01-08 | past |  |
 | [An upgrade under Tidewater's load](runs/an-upgrade-under-tidewater.md) | 2027-01-08 | past |  |
 | [Chores at a million tables](runs/chores-at-a-million-tables.md) | 2027-01-08 | open |  |
+| [Faults under the whole Estate](runs/faults-under-the-whole-estate.md) | 2027-01-08 | open |  |
 | [Runs of torture and of the promise checker, up to 3e28f9b0](runs/torture-and-promise-checks.md) | 2027-01-08 | past |  |
 | [Speed at 7ca8048](runs/speed-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Targets and weaknesses at 3e28f9b0](runs/targets-at-3e28f9b0.md) | 2027-01-08 | past |  |
@@ -304,11 +305,13 @@
 | [The Python client gave up on a healthy catalog](bugs/catalog/the-python-client-gave-up-on-a-healthy-catalog.md) | 2027-01-07 | fixed | N154 |
 | [The schema storm could not know a field's salt](bugs/catalog/the-schema-storm-could-not-know-a-salt.md) | 2027-01-07 | fixed | N168 |
 | [A YAML alias was read as its name](bugs/catalog/yaml-aliases.md) | 2027-01-08 | fixed |  |
+| [A busy catalog cost writers their claims](bugs/catalog/a-busy-catalog-cost-writers-their-claims.md) | 2027-01-08 | fixed |  |
 | [A change of the voters got no answer](bugs/catalog/a-change-of-voters-got-no-answer.md) | 2027-01-08 | fixed |  |
 | [A client's new connection got a closed one's event](bugs/catalog/a-new-connection-got-a-closed-ones-event.md) | 2027-01-08 | fixed |  |
 | [A hand-off's counts did not add up](bugs/catalog/a-hand-offs-counts-did-not-add-up.md) | 2027-01-08 | fixed |  |
 | [A stopped cluster lost its ports](bugs/catalog/a-stopped-cluster-lost-its-ports.md) | 2027-01-08 | fixed |  |
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
+| [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: queries
 
