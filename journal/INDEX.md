@@ -50,6 +50,7 @@
 | [A replicated format level](decisions/a-replicated-format-level.md) | 2027-01-08 | in use |  |
 | [Applying a commit in a large catalog](decisions/cheaper-commits.md) | 2027-01-08 | in use |  |
 | [Flat claims and bounds, and a quiet catch-up](decisions/flat-claims-and-bounds.md) | 2027-01-08 | in use |  |
+| [Mixed pauses at a million tables](decisions/mixed-pauses-at-a-million-tables.md) | 2027-01-08 | open |  |
 | [Quick restarts](decisions/quick-restarts.md) | 2027-01-08 | in use |  |
 | [Readers and writers together](decisions/readers-and-writers-together.md) | 2027-01-08 | in use |  |
 | [The laboratory ships apart](decisions/the-laboratory-ships-apart.md) | 2027-01-08 | in use |  |

@@ -32,6 +32,11 @@ Among 800,000 tables on that host, `3e28f9b0` took 17 to 21 µs, and step 1 alon
 
 `ReleasedRulesTest` holds level 11 to the answers, wordings and snapshot bytes that the classes of `3e28f9b0` gave for the same random commands. 40 seeds of 20,000 commands agreed after step 1, and 12 after step 2. The test keeps eight.
 
+## At ba963e03
+
+Two JVMs ran `FleetCost`'s rounds among a million tables side by side, each on four cores of a busy host, with a node's options and 12 GiB. From the ninth round on, 30 rounds took **5.1 to 7.4 µs,** with a median of 5.9, and 3.8 to 3.9 kB.
+The first round took 9 µs and 8.6 kB. The [replay's](a-million-writers.md) 4 to 5 µs and 3.5 kB are of 200,000 tables, and of another mix.
+
 ## What is left
 
 The profile is flat. Of the 4 kB, the trie's path is 11%, the new lane vector 8%, `TableState`, `Table` and `Source` 10%, history 7%, and packing and unpacking quiet tables 10%.

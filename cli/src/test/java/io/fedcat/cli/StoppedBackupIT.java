@@ -20,7 +20,7 @@ class StoppedBackupIT {
                 LocalCluster.in(dir.resolve("cluster")).nodes(1).start()) {
             cluster.nodes().forEach(LocalNode::kill);
             try (FedcatProcess create =
-                    new FedcatProcess(cluster, "--timeout 10m backup create " + backups.resolve("b"))) {
+                    new FedcatProcess(cluster, "backup create --copy --timeout 10m " + backups.resolve("b"))) {
                 await().atMost(Duration.ofMinutes(2))
                         .untilAsserted(() -> assertThat(backups).isNotEmptyDirectory());
 
