@@ -185,10 +185,12 @@
 | [A million tables: the state machine's runs](runs/a-million-tables.md) | 2027-01-08 | past |  |
 | [An upgrade under Tidewater's load](runs/an-upgrade-under-tidewater.md) | 2027-01-08 | past |  |
 | [Chores at a million tables](runs/chores-at-a-million-tables.md) | 2027-01-08 | open |  |
+| [Collectors on the Estate, and what a publish waits for](runs/collectors-on-the-estate.md) | 2027-01-08 | past |  |
 | [Faults under the whole Estate](runs/faults-under-the-whole-estate.md) | 2027-01-08 | open |  |
 | [Runs of torture and of the promise checker, up to 3e28f9b0](runs/torture-and-promise-checks.md) | 2027-01-08 | past |  |
 | [Speed at 7ca8048](runs/speed-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Targets and weaknesses at 3e28f9b0](runs/targets-at-3e28f9b0.md) | 2027-01-08 | past |  |
+| [The Estate with a million tables, at ba963e03](runs/estate-million-at-ba963e03.md) | 2027-01-08 | open |  |
 | [The Fleet on many machines](runs/the-fleet-on-many-machines.md) | 2027-01-08 | past |  |
 | [The catalog at 147daedd, against 3e28f9b0](runs/the-catalog-at-147daedd.md) | 2027-01-08 | past |  |
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
