@@ -92,6 +92,11 @@ The last row began at 21 to 48 ms. Then one node paused for 92 ms, writes were f
 | `bursts.json`, 18 s with two bursts: cut p99; that of the worst second, ms | 9.4; 13 | 6.6; **9** |
 | `tidewater.json`, 8 s: cut p99; p99.9, ms | 1.48; 4.4 | 1.46; 3.5 |
 
+## Faults on crowded nodes
+
+`CrowdedFaultsIT` cuts off, freezes and kills a leader, a follower and a replica, and checks every cut. A slow machine cannot offer 25,000 requests a second, so `-Dfedcat.crowded=true` holds its nodes in that mode.
+It does not test entering or leaving the mode. We planted a bug by which a crowded node's read joins the round that has already begun, and the test failed on a cut of version 155 after 156.
+
 ## What is left
 
 - **The kernel takes 1.5 cores of each node,** or 23 µs a request, against 12 to 17 in C. That counts the disk and the other threads' wake-ups too.
