@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,13 +21,18 @@ import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightGrpcUtils;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.grpc.NettyClientBuilder;
+import org.apache.arrow.memory.BufferAllocator;
 
 /** The connection to one SQL server. */
-record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean showsCredential) {
+record Endpoint(
+        URI url, ManagedChannel channel, FlightClient flight, Credentials credentials, boolean showsCredential) {
+
     static Endpoint of(URI url, Credentials credentials) throws IOException {
         boolean tls = "grpc+tls".equals(url.getScheme());
         if ((!tls && !"grpc".equals(url.getScheme())) || url.getHost() == null || url.getPort() < 0) {
@@ -33,12 +40,23 @@ record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean s
                     "expected a SQL server as grpc://HOST:PORT or grpc+tls://HOST:PORT; found " + url);
         }
         boolean showsCredential = tls || InetAddress.getByName(url.getHost()).isLoopbackAddress();
-        FlightClient.Builder builder = FlightClient.builder(ArrowMemory.newAllocator(), new Location(url));
+        BufferAllocator memory = ArrowMemory.newAllocator();
+        NettyClientBuilder builder = new NettyClientBuilder(memory, new Location(url));
         Path authority = credentials.authority();
         if (tls && authority != null) {
             builder.trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(authority)));
         }
-        return new Endpoint(url, builder.build(), credentials, showsCredential);
+        ManagedChannel channel = builder.build().build();
+        return new Endpoint(
+                url, channel, FlightGrpcUtils.createFlightClient(memory, channel), credentials, showsCredential);
+    }
+
+    /** After a failure to connect, gRPC would fail every call for up to two minutes, without trying. */
+    FlightClient forACall() {
+        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.enterIdle();
+        }
+        return flight;
     }
 
     /** These headers, and the credential. */
@@ -53,7 +71,8 @@ record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean s
     /** A server answers this call without a slot, so a busy one is not taken for silent. A refusal is an answer too. */
     boolean isSilentFor(Duration time) {
         try {
-            flight.doAction(new Action("ClosePreparedStatement"), CallOptions.timeout(time.toMillis(), MILLISECONDS))
+            forACall()
+                    .doAction(new Action("ClosePreparedStatement"), CallOptions.timeout(time.toMillis(), MILLISECONDS))
                     .forEachRemaining(none -> {});
             return false;
         } catch (FlightRuntimeException e) {
