@@ -391,6 +391,8 @@
 | [Polars' filters lost rows on times and decimals](bugs/queries/polars-filters-lost-rows.md) | 2027-01-08 | fixed |  |
 | [PyIceberg needed Snappy, and Polars failed on a widened decimal](bugs/queries/pyiceberg-needed-snappy.md) | 2027-01-08 | fixed |  |
 | [Reading through the front damaged the owner's Iceberg table](bugs/queries/the-front-damaged-an-owners-table.md) | 2027-01-08 | fixed |  |
+| [The SQL client did not try a server that was back](bugs/queries/the-sql-client-did-not-try-again.md) | 2027-01-08 | fixed |  |
+| [The SQL server grew by a gigabyte](bugs/queries/the-sql-server-grew-by-a-gigabyte.md) | 2027-01-08 | fixed |  |
 
 ## Bugs: recovery
 
