@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import static io.netty.util.NetUtil.LOCALHOST4;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.client.Credentials;
@@ -23,7 +24,7 @@ class SqlReconnectIT {
                             URI.create("grpc://" + Port.HOST + ":" + port.number()), Credentials.NONE)) {
                 assertThatThrownBy(() -> ask(client)).hasMessageContaining("could not reach");
 
-                Server server = NettyServerBuilder.forAddress(new InetSocketAddress(Port.HOST, port.number()))
+                Server server = NettyServerBuilder.forAddress(new InetSocketAddress(LOCALHOST4, port.number()))
                         .build()
                         .start();
                 try {
