@@ -207,6 +207,7 @@
 | [A quarter of an hour of Tidewater at 16e4f065](runs/a-quarter-of-an-hour-at-16e4f065.md) | 2027-01-08 | past |  |
 | [A quarter of an hour of Tidewater at ba963e03](runs/a-quarter-of-an-hour-at-ba963e03.md) | 2027-01-08 | every latency target was met |  |
 | [A query's phases on twenty busy cores](runs/phases-of-a-query-on-twenty-cores.md) | 2027-01-08 | past |  |
+| [Ordinary queries, stalls and restarts at ba963e03](runs/ordinary-queries-at-ba963e03.md) | 2027-01-08 | open |  |
 | [Queries, before engines were kept warm](runs/queries-before-warm-engines.md) | 2027-01-08 | past |  |
 | [The five queries at 43dee6c6](runs/five-queries-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The five queries at 92a79fe9](runs/five-queries-at-92a79fe9.md) | 2027-01-08 | past |  |
