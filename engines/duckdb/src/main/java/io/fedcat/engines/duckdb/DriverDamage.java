@@ -17,6 +17,12 @@ final class DriverDamage {
     /** The first byte of such a character, followed by its second byte or by the cut. */
     private static final Pattern GARBLED = Pattern.compile("[\\xF0-\\xF4]([\\x80-\\xBF]|\\z)");
 
+    /** A member's name in quotes, or an enum's value. A quote inside one is doubled, and so reads as the start of the next. */
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"|'[^']*'");
+
+    /** A member's name is followed by a space and its type. */
+    private static final Pattern VARIANT = Pattern.compile("VARIANT([,)\\[]|\\z)");
+
     private final boolean hasGarbledType;
     private final boolean hasUntaggedKeys;
     private final boolean isEnum;
@@ -26,9 +32,10 @@ final class DriverDamage {
     DriverDamage(String type) {
         hasGarbledType =
                 GARBLED.matcher(type).find() || (type.contains("(") && !type.endsWith(")") && !type.endsWith("]"));
-        hasUntaggedKeys = type.contains("MAP(UNION(");
+        String unquoted = QUOTED.matcher(type).replaceAll("");
+        hasUntaggedKeys = unquoted.contains("MAP(UNION(");
         isEnum = type.equals("ENUM");
-        hasVariant = type.contains("VARIANT");
+        hasVariant = VARIANT.matcher(unquoted).find();
     }
 
     @Nullable

@@ -59,18 +59,57 @@ final class ResultValues {
                     long micros = rows.getLong(column);
                     return rows.wasNull() ? null : finite(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
                 };
-            default -> (rows, column) -> damage.requireIntact(read(rows, column, type.startsWith("TIMESTAMP")));
+            default ->
+                type.contains("TIMESTAMP")
+                        ? (rows, column) -> damage.requireIntact(read(DriverCell.of(rows, column)))
+                        : (rows, column) -> damage.requireIntact(convert(rows.getObject(column)));
         };
     }
 
-    private static @Nullable Object read(ResultSet rows, int column, boolean isTimestamp) throws SQLException {
-        Object value = rows.getObject(column);
-        if (value instanceof OffsetDateTime && isTimestamp) {
-            return finite(Instant.EPOCH.plus(rows.getLong(column), ChronoUnit.MICROS));
+    private static @Nullable Object read(DriverCell cell) throws SQLException {
+        if (cell.isNull()) {
+            return null;
         }
-        return value instanceof Timestamp && isTimestamp
-                ? finite(rows.getObject(column, LocalDateTime.class))
-                : convert(value);
+        return switch (cell.type()) {
+            case TIMESTAMP, TIMESTAMP_S, TIMESTAMP_MS, TIMESTAMP_NS -> finite(cell.timestamp());
+            case TIMESTAMP_WITH_TIME_ZONE -> finite(Instant.EPOCH.plus(cell.micros(), ChronoUnit.MICROS));
+            case LIST, ARRAY -> readAll(cell.elements());
+            case STRUCT -> entries(cell.namesOfMembers(), readAll(cell.members()));
+            case MAP -> entries(readAll(ofEachEntry(cell, 0)), readAll(ofEachEntry(cell, 1)));
+            default -> convert(cell.value());
+        };
+    }
+
+    private static List<DriverCell> ofEachEntry(DriverCell map, int member) {
+        return map.elements().stream().map(entry -> entry.members().get(member)).toList();
+    }
+
+    private static List<@Nullable Object> readAll(List<DriverCell> cells) throws SQLException {
+        List<@Nullable Object> values = new ArrayList<>(cells.size());
+        for (DriverCell cell : cells) {
+            values.add(read(cell));
+        }
+        return values;
+    }
+
+    private static Map<@Nullable Object, @Nullable Object> entries(List<?> keys, List<@Nullable Object> values)
+            throws SQLException {
+        Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        for (int i = 0; i < keys.size(); i++) {
+            entries.put(keys.get(i), values.get(i));
+        }
+        if (entries.size() < keys.size()) {
+            throw new SQLException("some keys of a map cannot be told apart; cast the column to varchar");
+        }
+        return entries;
+    }
+
+    private static List<@Nullable Object> convertAll(Object[] items) throws SQLException {
+        List<@Nullable Object> values = new ArrayList<>(items.length);
+        for (Object item : items) {
+            values.add(convert(item));
+        }
+        return values;
     }
 
     private static @Nullable Object convert(@Nullable Object value) throws SQLException {
@@ -89,24 +128,14 @@ final class ResultValues {
             return ByteBuffer.wrap(blob.getBytes(1, (int) blob.length()));
         }
         if (value instanceof Array array) {
-            List<@Nullable Object> items = new ArrayList<>();
-            for (Object item : (Object[]) array.getArray()) {
-                items.add(convert(item));
-            }
-            return items;
+            return convertAll((Object[]) array.getArray());
         }
         if (value instanceof DuckDBStruct struct) {
             return convert(struct.getMap());
         }
         if (value instanceof Map<?, ?> map) {
-            Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
-            for (Map.Entry<?, ?> entry : map.entrySet()) {
-                entries.put(convert(entry.getKey()), convert(entry.getValue()));
-            }
-            if (entries.size() < map.size()) {
-                throw new SQLException("some keys of a map cannot be told apart; cast the column to varchar");
-            }
-            return entries;
+            return entries(
+                    convertAll(map.keySet().toArray()), convertAll(map.values().toArray()));
         }
         return value;
     }
@@ -118,10 +147,10 @@ final class ResultValues {
         return time;
     }
 
-    /** The driver gives a nested timestamp only as local time, where clock changes skip some hours and repeat others. */
+    /** The driver gives such a timestamp only as local time, where clock changes skip some hours and repeat others. */
     private static void requireFixedOffset() throws SQLException {
         if (!ZoneId.systemDefault().getRules().isFixedOffset()) {
-            throw new SQLException("a timestamp inside a list, struct or map cannot be read exactly in this JVM's time"
+            throw new SQLException("a timestamp inside a union or variant cannot be read exactly in this JVM's time"
                     + " zone; start it with -Duser.timezone=UTC, or cast the column to varchar");
         }
     }
@@ -131,7 +160,7 @@ final class ResultValues {
         long day = ChronoUnit.DAYS.between(FIRST_GREGORIAN_DAY, time.toLocalDate());
         // The driver drops the era, so a year before 1 does not convert back to the same timestamp.
         if ((day >= 0 && day < SKIPPED_DAYS) || !Timestamp.valueOf(time).equals(nested)) {
-            throw new SQLException("a timestamp inside a list, struct or map cannot be read exactly if it is before the"
+            throw new SQLException("a timestamp inside a union or variant cannot be read exactly if it is before the"
                     + " year 1 or in October 1582; cast the column to varchar");
         }
         return time;

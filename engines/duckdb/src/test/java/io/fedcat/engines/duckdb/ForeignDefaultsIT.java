@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -131,17 +132,60 @@ class ForeignDefaultsIT {
                 .hasMessageContaining("varchar");
     }
 
-    @Test
-    void aNestedTimestampIsRightOrRefused() {
-        String repeatedHour = "SELECT {t: TIMESTAMPTZ '2027-11-07 06:30:00Z'}";
-        TimeZone.setDefault(TimeZone.getTimeZone(UTC));
-        assertThat(CATALOG.query(repeatedHour))
-                .containsExactly(row(Map.of("t", Instant.parse("2027-11-07T06:30:00Z"))));
-        assertThat(CATALOG.query("SELECT [TIMESTAMP '0001-01-01']"))
-                .containsExactly(row(List.of(LocalDate.of(1, 1, 1).atStartOfDay())));
-        assertThatThrownBy(() -> CATALOG.query("SELECT [TIMESTAMP '1582-10-10']"))
+    @ParameterizedTest
+    @ValueSource(strings = {"INVARIANT_ID", "VARIANT", "a VARIANT, b", "it's \"a\" VARIANT)", "MAP(UNION("})
+    void aMembersNameIsNotTakenForAType(String name) {
+        String quoted = "'" + name.replace("'", "''") + "'";
+        assertThat(CATALOG.query("SELECT {%1$s: %1$s::enum(%1$s)}".formatted(quoted)))
+                .containsExactly(row(Map.of(name, name)));
+        assertThatThrownBy(() -> CATALOG.query("SELECT {%s: 1::variant}".formatted(quoted)))
                 .hasMessageContaining("varchar");
-        assertThatThrownBy(() -> CATALOG.query("SELECT [TIMESTAMP '0005-01-01 (BC)']"))
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0001-01-01T00:00:01",
+                "1582-10-10T00:00:01",
+                "1582-10-20T00:00:01",
+                "1969-12-31T23:59:59.000001",
+                "2027-03-14T02:30:01",
+                "2027-11-07T06:30:01"
+            })
+    void aNestedTimestampIsExactInEveryZone(String text) {
+        LocalDateTime wall = LocalDateTime.parse(text);
+        Instant instant = wall.toInstant(UTC);
+        String query = """
+                SELECT [w, NULL], {t: t}, map([w, w + INTERVAL 10 DAYS], [[{t: t}], []])
+                FROM (SELECT TIMESTAMP '%1$s' AS w, TIMESTAMPTZ '%1$sZ' AS t)""".formatted(text);
+        for (String zone : List.of("UTC", "America/New_York")) {
+            TimeZone.setDefault(TimeZone.getTimeZone(zone));
+            assertThat(CATALOG.query(query))
+                    .containsExactly(row(
+                            Arrays.asList(wall, null),
+                            Map.of("t", instant),
+                            Map.of(wall, List.of(Map.of("t", instant)), wall.plusDays(10), List.of())));
+        }
+    }
+
+    @Test
+    void eachRowOfALongResultHasItsOwnNestedTimestamps() {
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        assertThat(CATALOG.query(
+                        "SELECT [{t: [TIMESTAMP '2027-01-01' + to_hours(range)]}] FROM range(9000) ORDER BY range"))
+                .isEqualTo(LongStream.range(0, 9000)
+                        .mapToObj(id -> row(List.of(Map.of("t", List.of(hour(id))))))
+                        .toList());
+    }
+
+    @Test
+    void aTimestampInAUnionIsRightOrRefused() {
+        String repeatedHour = "SELECT union_value(t := TIMESTAMPTZ '2027-11-07 06:30:00Z')";
+        TimeZone.setDefault(TimeZone.getTimeZone(UTC));
+        assertThat(CATALOG.query(repeatedHour)).containsExactly(row(Instant.parse("2027-11-07T06:30:00Z")));
+        assertThatThrownBy(() -> CATALOG.query("SELECT union_value(t := TIMESTAMP '1582-10-10')"))
+                .hasMessageContaining("varchar");
+        assertThatThrownBy(() -> CATALOG.query("SELECT union_value(t := TIMESTAMP '0005-01-01 (BC)')"))
                 .hasMessageContaining("varchar");
 
         TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
