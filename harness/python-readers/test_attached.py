@@ -78,6 +78,21 @@ class AttachedTest(unittest.TestCase):
     def test_times_and_decimals_of_an_unchanged_file_are_filtered_rightly(self) -> None:
         self.check("usual", {name: LABELS[name] for name in ("clock", "fee")})
 
+    def test_columns_that_are_wider_than_the_owners_fields(self) -> None:
+        columns = {"n": same("int", [7, -1], pa.int32()), "fee": LABELS["fee"]}
+        self.check("widened", columns)
+        for wider in ({"n": "long", "fee": "decimal(12,2)"}, {"fee": "decimal(38,2)"}):
+            self.rig.alter("t.widened", *({"op": "widen", "column": name, "type": kind} for name, kind in wider.items()))
+            self.compare("t.widened", columns)
+
+    def test_pyiceberg_lets_a_missing_field_pass_a_negation_also_in_a_plain_table(self) -> None:
+        """Once this fails, the differential test can give PyIceberg such filters."""
+        table = self.rig.plain.create_table("plain.negated", pa.schema([("id", pa.int64())]))
+        table.append(pa.table({"id": [1]}))
+        table.update_schema().union_by_name(pa.schema([("n", pa.int64())])).commit()
+        self.assertEqual(table.scan("n != 5").to_arrow().to_pylist(), [{"id": 1, "n": None}])
+        self.assertEqual(table.scan("n != 5 AND n IS NOT NULL").to_arrow().to_pylist(), [])
+
     def test_fields_without_ids_go_by_the_name_mapping(self) -> None:
         owners = self.rig.plain.create_table("plain.mapped", pa.schema([("id", pa.int64()), ("harbour", pa.string())]))
         none = pa.table({"harbour": ["Santos"], "id": [1]})

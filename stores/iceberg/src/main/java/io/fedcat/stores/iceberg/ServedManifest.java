@@ -87,7 +87,7 @@ record ServedManifest(
                 spellings.put(layout.resolve(listed.location()), listed.location());
             }
             AttachedFile file = io.newInputFile(layout.resolve(listed.location()));
-            if (file.footer().needsConversion()) {
+            if (file.footer().needsConversion() || (forPolars && file.footer().hasNarrowerDecimal())) {
                 copies.put(listed.location(), ConvertedCopy.of(io, file, ids));
             } else if (file.footer().differs()
                     || (forPolars && file.footer().hasTimeUnderItsName())

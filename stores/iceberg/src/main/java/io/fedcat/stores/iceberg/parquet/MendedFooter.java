@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.Conversion;
@@ -54,6 +55,7 @@ public final class MendedFooter {
     private final Map<Integer, Map<List<String>, Integer>> innerIds = new HashMap<>();
     private boolean differs;
     private boolean hasTimeUnderItsName;
+    private boolean hasNarrowerDecimal;
 
     /**
      * @param metadata is changed
@@ -103,6 +105,11 @@ public final class MendedFooter {
     /** See {@link FileField#isStoredUnderAnotherName}. The mended footer has that name, but does not differ for it alone. */
     public boolean hasTimeUnderItsName() {
         return hasTimeUnderItsName;
+    }
+
+    /** Whether a decimal has fewer digits than its column. Polars fails on that. */
+    public boolean hasNarrowerDecimal() {
+        return hasNarrowerDecimal;
     }
 
     /** What the file has in place of each field that cannot be read, by its id. */
@@ -254,6 +261,8 @@ public final class MendedFooter {
             return;
         }
         fits.put(field.id(), fit);
+        hasNarrowerDecimal |= field.type().kind() == Kind.DECIMAL
+                && found.element().getPrecision() < field.type().precision();
         if (fit == Fit.CONVERTED || fit == Fit.NANOS) {
             converted.put(found, stored);
         }
