@@ -1,10 +1,13 @@
 package io.fedcat.stores.disk;
 
+import io.fedcat.stores.error.NoPermissionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -75,12 +78,24 @@ public final class DiskFiles {
         }
     }
 
-    /** Like {@link Files#exists}, it says no if it cannot tell. */
+    /** Like {@link Files#exists}, it says no if it cannot tell, unless that is for want of permission. */
     public static boolean exists(Path path) {
         try {
             return attributes(path).isPresent();
+        } catch (AccessDeniedException e) {
+            throw new NoPermissionException(path);
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** Whether this process lacks the permission to read a file, or to look for it. It follows links. */
+    public static boolean isDenied(Path path) {
+        try {
+            path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+            return false;
+        } catch (IOException e) {
+            return e instanceof AccessDeniedException;
         }
     }
 

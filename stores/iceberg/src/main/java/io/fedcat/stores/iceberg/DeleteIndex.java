@@ -120,7 +120,7 @@ final class DeleteIndex implements ManifestCache.Sized {
         } catch (StoreException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw new MissingDataException("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
         }
     }
 
@@ -206,7 +206,8 @@ final class DeleteIndex implements ManifestCache.Sized {
                     "{\"spec-id\":%s,\"fields\":%s}"
                             .formatted(manifest.partitionSpecId(), header.get("partition-spec")));
         } catch (IOException | RuntimeException e) {
-            throw new MissingDataException("could not read the schema and the partition spec of " + manifest.path(), e);
+            throw MissingDataException.unlessDenied(
+                    "could not read the schema and the partition spec of " + manifest.path(), e);
         }
     }
 

@@ -71,7 +71,7 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
             return new HeapBudget(path).readAll(in);
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new MissingDataException("could not read the bad records in " + path, e);
+            throw MissingDataException.unlessDenied("could not read the bad records in " + path, e);
         }
     }
 

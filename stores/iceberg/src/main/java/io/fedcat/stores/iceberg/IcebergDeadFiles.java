@@ -106,7 +106,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
             throw e;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new MissingDataException(
+            throw MissingDataException.unlessDenied(
                     "could not read %s, which says which rows were deleted. Restore it from a copy. If there is none: fedcat backup export TABLE DIR"
                             .formatted(path),
                     e);

@@ -648,7 +648,7 @@ final class IcebergStore implements FileStore {
         try {
             return AttachedSnapshot.listings(io, layout.root(), snapshot);
         } catch (MissingDataException e) {
-            throw new MissingDataException(
+            throw MissingDataException.unlessDenied(
                     "could not read snapshot %d of the attached table '%s', which its owner may have expired. %s"
                             .formatted(snapshot.id(), tenancy.source(), waysOut()),
                     e);

@@ -36,7 +36,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                     new LooseManifest(path, io.newInputFile(path).getLength(), rows);
             return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
         } catch (RuntimeException e) {
-            throw new MissingDataException("could not read " + path, e);
+            throw MissingDataException.unlessDenied("could not read " + path, e);
         }
     }
 
@@ -54,7 +54,8 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (StoreException e) {
             throw e;
         } catch (RuntimeException e) {
-            throw new MissingDataException("could not read the manifest list " + snapshot.manifestListLocation(), e);
+            throw MissingDataException.unlessDenied(
+                    "could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
     }
 
@@ -76,7 +77,8 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
             throw e;
         } catch (RuntimeException e) {
             // Avro and each FileIO have exceptions of their own.
-            throw new MissingDataException("could not read the manifest list " + snapshot.manifestListLocation(), e);
+            throw MissingDataException.unlessDenied(
+                    "could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
         String total = snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
         if (total != null && listings.stream().allMatch(Listing::isCounted)) {
@@ -118,7 +120,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw new MissingDataException("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
         }
     }
 
@@ -137,7 +139,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw new MissingDataException("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
         }
         if (isCounted()) {
             expectRows(rows(), rows, manifest.path());

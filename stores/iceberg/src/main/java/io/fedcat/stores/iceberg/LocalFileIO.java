@@ -3,10 +3,12 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.stores.error.NoPermissionException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -44,6 +46,8 @@ final class LocalFileIO implements SupportsPrefixOperations {
             return Disk.listFiles(path(directory)).stream()
                     .map(file -> new FileInfo(file.path().toString(), file.bytes(), file.modifiedAtMs()))
                     .toList();
+        } catch (AccessDeniedException e) {
+            throw new NoPermissionException(path(directory));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -54,8 +58,11 @@ final class LocalFileIO implements SupportsPrefixOperations {
         listPrefix(directory).forEach(file -> deleteFile(file.location()));
     }
 
+    /** Iceberg's own class reports a file that it may not read as one that is not there. */
     private static InputFile input(Path path) {
-        return Disk.isWalked(path) ? new WalkedInputFile(path) : org.apache.iceberg.Files.localInput(path.toFile());
+        return Disk.isWalked(path) || DiskFiles.isDenied(path)
+                ? new WalkedInputFile(path)
+                : org.apache.iceberg.Files.localInput(path.toFile());
     }
 
     private static Path path(String location) {

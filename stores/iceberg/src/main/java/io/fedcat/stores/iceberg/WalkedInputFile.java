@@ -2,10 +2,12 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.stores.error.NoPermissionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +19,7 @@ import org.apache.iceberg.io.SeekableInputStream;
 record WalkedInputFile(Path path) implements InputFile {
     @Override
     public long getLength() {
-        return Disk.size(path);
+        return exists() ? Disk.size(path) : 0;
     }
 
     @Override
@@ -26,6 +28,8 @@ record WalkedInputFile(Path path) implements InputFile {
             return new ChannelStream(DiskFiles.open(path, StandardOpenOption.READ));
         } catch (NoSuchFileException e) {
             throw new NotFoundException(e, "Failed to read file: %s", path);
+        } catch (AccessDeniedException e) {
+            throw new NoPermissionException(path);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

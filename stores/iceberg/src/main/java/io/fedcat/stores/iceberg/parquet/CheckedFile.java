@@ -80,10 +80,10 @@ public final class CheckedFile implements FileBytes {
         try {
             return new CheckedFile(input);
         } catch (NotFoundException e) {
-            throw new MissingDataException("expected the file %s; found none".formatted(input.location()), e);
+            throw MissingDataException.unlessDenied("expected the file %s; found none".formatted(input.location()), e);
         } catch (RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new MissingDataException("could not open " + input.location(), e);
+            throw MissingDataException.unlessDenied("could not open " + input.location(), e);
         }
     }
 
@@ -148,7 +148,7 @@ public final class CheckedFile implements FileBytes {
         try {
             return ParquetFooter.read(parts.isEmpty() ? this::readUnchecked : this::read, length, new HeapBudget(path));
         } catch (IOException e) {
-            throw new MissingDataException("could not read the footer of " + path, e);
+            throw MissingDataException.unlessDenied("could not read the footer of " + path, e);
         }
     }
 
@@ -211,7 +211,7 @@ public final class CheckedFile implements FileBytes {
         try {
             in.close();
         } catch (IOException e) {
-            throw new MissingDataException("could not close " + path, e);
+            throw MissingDataException.unlessDenied("could not close " + path, e);
         }
     }
 
@@ -302,7 +302,7 @@ public final class CheckedFile implements FileBytes {
             in.seek(position);
             IOUtil.readFully(in, into, offset, count);
         } catch (IOException | RuntimeException e) {
-            throw new MissingDataException("could not read " + path, e);
+            throw MissingDataException.unlessDenied("could not read " + path, e);
         }
     }
 }

@@ -133,7 +133,7 @@ public final class MisreadValues {
             String path = local.withOnly(input, fields);
             return scan(database, some -> local.rowsAt(path, some), fields);
         } catch (SQLException e) {
-            throw new MissingDataException("could not read " + input.location(), e);
+            throw MissingDataException.unlessDenied("could not read " + input.location(), e);
         }
     }
 

@@ -39,7 +39,7 @@ public final class OriginReader {
         } catch (IOException | RuntimeException e) {
             throw e instanceof StoreException known
                     ? known
-                    : new MissingDataException("could not read the origins of " + file.path(), e);
+                    : MissingDataException.unlessDenied("could not read the origins of " + file.path(), e);
         }
     }
 

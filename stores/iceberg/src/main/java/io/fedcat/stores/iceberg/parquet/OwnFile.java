@@ -238,7 +238,7 @@ final class OwnFile implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
                 failure = e instanceof StoreException known
                         ? known
-                        : new MissingDataException("could not read " + file.path(), e);
+                        : MissingDataException.unlessDenied("could not read " + file.path(), e);
                 throw failure;
             }
         }

@@ -131,7 +131,7 @@ public final class ParquetReader implements BatchReader.Filler {
                     .mapToObj(result.chunk()::vector)
                     .toList();
         } catch (SQLException e) {
-            throw new MissingDataException("could not read " + file.path(), e);
+            throw MissingDataException.unlessDenied("could not read " + file.path(), e);
         }
     }
 

@@ -161,10 +161,11 @@ final class SparseCopy {
             }
             return bytes;
         } catch (NotFoundException e) {
-            throw new MissingDataException("expected the file %s; found none".formatted(original.location()), e);
+            throw MissingDataException.unlessDenied(
+                    "expected the file %s; found none".formatted(original.location()), e);
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new MissingDataException("could not read " + original.location(), e);
+            throw MissingDataException.unlessDenied("could not read " + original.location(), e);
         }
     }
 
