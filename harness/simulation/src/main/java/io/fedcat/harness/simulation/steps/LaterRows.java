@@ -91,7 +91,8 @@ final class LaterRows {
                 .toList();
         if (exit.succeeded()
                 || unreadable.isEmpty()
-                || !unreadable.stream().allMatch(line -> line.contains(".dead cannot be read: it is lost"))) {
+                || !unreadable.stream()
+                        .allMatch(line -> line.matches(".*\\.(dead|graves) cannot be read: it is lost.*"))) {
             throw new Violation(
                     "the export should report the lost dead files, and nothing else; it said: " + exit.err());
         }

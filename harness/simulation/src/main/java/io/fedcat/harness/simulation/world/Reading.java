@@ -9,16 +9,22 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A query that has been planned, and can be read at any time. A split that fails does not keep the others from being read. */
 public final class Reading {
@@ -31,6 +37,7 @@ public final class Reading {
 
     private final Table table;
     private final List<Split> splits = new ArrayList<>();
+    private final Map<Split, Cover.Piece> sieved = new HashMap<>();
     private final List<StoreException> failures = new ArrayList<>();
 
     public Reading(Table table, Way way, Stores stores) {
@@ -41,9 +48,7 @@ public final class Reading {
             case THROUGH_THE_CACHE -> plan(() -> scan.splitsThroughCache(stores));
             case AS_WHOLE_FILES -> {
                 Source home = TableCache.homeOf(table).orElseThrow();
-                plan(() -> stores.cache(table).complete(table).files().stream()
-                        .map(file -> new DataFile(file.path(), file.rows(), file.bytes(), Map.of()))
-                        .map(file -> new Split.OfFile(home.name(), file)));
+                plan(() -> wholeFilesOf(stores.cache(table).complete(table), home));
                 table.sources().stream()
                         .filter(source -> source.kind() == SourceKind.FILES)
                         .forEach(source -> plan(() -> scan.splits(stores, source)));
@@ -52,7 +57,33 @@ public final class Reading {
     }
 
     public Sighting read(Stores stores) {
-        return read(split -> rowsOf(table, split, stores));
+        return read(split -> {
+            Cover.Piece piece = sieved.get(split);
+            return piece == null ? rowsOf(table, split, stores) : unmaskedRows(split, piece, stores);
+        });
+    }
+
+    private Stream<Split> wholeFilesOf(Cover cover, Source home) {
+        Function<CachedFile, Split> whole =
+                file -> new Split.OfFile(home.name(), new DataFile(file.path(), file.rows(), file.bytes(), Map.of()));
+        cover.pieces().stream()
+                .filter(piece -> piece.sieve().hidesRows())
+                .forEach(piece -> sieved.put(whole.apply(piece.file()), piece));
+        return cover.files().stream().map(whole);
+    }
+
+    /** The front masks the rows that a patch has replaced, as it does dead ones. */
+    private List<Row> unmaskedRows(Split split, Cover.Piece piece, Stores stores) {
+        RoaringBitmap hidden = stores.hiddenRows().of(table, piece.file().listed(), piece.ranges(), piece.sieve());
+        DeadSet dead = stores.deadRows().of(table);
+        try (RowReader reader = TableScan.of(table).stored(stores, split).rows()) {
+            List<Row> rows = reader.toList();
+            return IntStream.range(0, rows.size())
+                    .filter(number -> !hidden.contains(number))
+                    .mapToObj(rows::get)
+                    .filter(row -> !dead.contains(row.origin()))
+                    .toList();
+        }
     }
 
     Sighting read(Function<Split, List<Row>> reader) {
