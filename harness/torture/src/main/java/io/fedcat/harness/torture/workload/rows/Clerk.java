@@ -60,6 +60,9 @@ final class Clerk {
                 boolean keyed =
                         context.client().cut(context.table()).join().table().keyed();
                 draw(keyed).ifPresent(errand -> run(errand, keyed));
+                if (!keyed && Dice.oneIn(3, random)) {
+                    deleteInRowStore();
+                }
             } catch (CatalogException
                     | CompletionException
                     | StoreException
@@ -110,6 +113,15 @@ final class Clerk {
                 .toList();
     }
 
+    /** The draws alone seldom leave a dead row there for a correction to meet. */
+    private void deleteInRowStore() {
+        List<Row> rows = WorkerMain.oldestRows(context, random);
+        if (!rows.isEmpty()) {
+            long id = (Long) requireNonNull(rows.get(rows.size() - 1).get(0));
+            run(new Errand(Errand.Kind.DELETE, List.of(id), random.nextLong(1L << 48), 0), false);
+        }
+    }
+
     private long unusedId() {
         return Cargo.id(1 + Math.floorMod(context.name().hashCode(), 100), System.currentTimeMillis() % Cargo.id(1, 0));
     }
@@ -123,7 +135,11 @@ final class Clerk {
                         signed,
                         "UPDATE %s SET amount = amount + %s WHERE id IN (%s)"
                                 .formatted(table, errand.amount(), errand.idList()));
-            case DELETE -> execute(signed, "DELETE FROM %s WHERE id IN (%s)".formatted(table, errand.idList()));
+            case DELETE -> {
+                execute(signed, "DELETE FROM %s WHERE id IN (%s)".formatted(table, errand.idList()));
+                // The dead rows are still in their store, and a correction must miss them.
+                run(new Errand(Errand.Kind.CORRECT, errand.ids(), errand.amount(), errand.seq()), keyed);
+            }
             case INSERT ->
                 execute(
                         signed,
