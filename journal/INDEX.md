@@ -228,6 +228,7 @@
 | [Measuring on busy hosts](runs/busy-hosts.md) | 2027-01-05 | past |  |
 | [The check of the promises misjudged two runs](runs/the-check-of-the-promises-misjudged-two-runs.md) | 2027-01-07 | past |  |
 | [A user's test of loads, patches and shared runners](runs/a-users-test-of-loads-and-patches.md) | 2027-01-08 | past |  |
+| [Python's readers join the differential test, and the planted bugs are run again](runs/python-readers-and-planted-bugs.md) | 2027-01-08 | done |  |
 | [The promise check at 147daedd](runs/promise-check-at-147daedd.md) | 2027-01-08 | past |  |
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |

@@ -143,8 +143,7 @@ final class AnswerChecker implements AutoCloseable {
         return rows;
     }
 
-    private List<String> check(
-            Dialect dialect, Query query, TableModel model, Supplier<List<List<@Nullable String>>> ask) {
+    List<String> check(Dialect dialect, Query query, TableModel model, Supplier<List<List<@Nullable String>>> ask) {
         String heading = heading(dialect, query);
         List<ScalarType> types = query.types(model);
         List<List<Optional<Object>>> expected = query.answer(dialect, model);

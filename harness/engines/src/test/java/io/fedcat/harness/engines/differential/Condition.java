@@ -10,7 +10,24 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** A condition of a WHERE clause: its SQL, and what the model says of each row. */
-record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> truth) {
+record Condition(Tree tree, Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> truth) {
+    /** The condition for a reader without SQL. It has either a column or parts. */
+    record Tree(String operator, String column, List<String> constants, List<Tree> parts) {
+        static Tree of(String operator, Tree... parts) {
+            return new Tree(operator, "", List.of(), List.of(parts));
+        }
+
+        static Tree on(Name name, String operator, List<Constant> constants) {
+            return new Tree(
+                    operator,
+                    name.column(),
+                    constants.stream()
+                            .map(constant -> SqlValues.text(constant.value()))
+                            .toList(),
+                    List.of());
+        }
+    }
+
     /** SQL's three values, in an order in which AND is the minimum and OR the maximum. */
     enum Truth {
         FALSE,
@@ -73,11 +90,12 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
         }
     }
 
-    static final Condition ALWAYS = new Condition(dialect -> "true", (dialect, row) -> Truth.TRUE);
+    static final Condition ALWAYS = new Condition(Tree.of("TRUE"), dialect -> "true", (dialect, row) -> Truth.TRUE);
 
     static Condition compare(Name name, Operator operator, Constant constant) {
         return onValue(
                 name,
+                Tree.on(name, operator.symbol, List.of(constant)),
                 dialect -> operator.symbol + " " + constant.sql(dialect),
                 (dialect, value) -> operator.holds(dialect, value, constant.value()));
     }
@@ -85,6 +103,7 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
     static Condition between(Name name, Constant low, Constant high) {
         return onValue(
                 name,
+                Tree.on(name, "BETWEEN", List.of(low, high)),
                 dialect -> "BETWEEN %s AND %s".formatted(low.sql(dialect), high.sql(dialect)),
                 (dialect, value) -> Operator.AT_LEAST.holds(dialect, value, low.value())
                         && Operator.AT_MOST.holds(dialect, value, high.value()));
@@ -93,6 +112,7 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
     static Condition in(Name name, List<Constant> constants) {
         return onValue(
                 name,
+                Tree.on(name, "IN", constants),
                 dialect -> constants.stream()
                         .map(constant -> constant.sql(dialect))
                         .collect(joining(", ", "IN (", ")")),
@@ -104,29 +124,35 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
     static Condition like(Name name, String part, boolean atStart) {
         return onValue(
                 name,
+                new Tree(atStart ? "STARTS" : "CONTAINS", name.column(), List.of(part), List.of()),
                 dialect -> "LIKE " + dialect.quote((atStart ? "" : "%") + part + "%"),
                 (dialect, value) -> atStart ? ((String) value).startsWith(part) : ((String) value).contains(part));
     }
 
     static Condition isNull(Name name) {
         return new Condition(
-                dialect -> name.spelling() + " IS NULL", (dialect, row) -> Truth.of(row.get(name.column()) == null));
+                Tree.on(name, "IS NULL", List.of()),
+                dialect -> name.spelling() + " IS NULL",
+                (dialect, row) -> Truth.of(row.get(name.column()) == null));
     }
 
     Condition not() {
         return new Condition(
+                Tree.of("NOT", tree),
                 dialect -> "NOT (" + sql.apply(dialect) + ")",
                 (dialect, row) -> truth.apply(dialect, row).not());
     }
 
     Condition and(Condition other) {
         return new Condition(
+                Tree.of("AND", tree, other.tree),
                 dialect -> "(%s AND %s)".formatted(sql.apply(dialect), other.sql.apply(dialect)),
                 (dialect, row) -> truth.apply(dialect, row).and(other.truth.apply(dialect, row)));
     }
 
     Condition or(Condition other) {
         return new Condition(
+                Tree.of("OR", tree, other.tree),
                 dialect -> "(%s OR %s)".formatted(sql.apply(dialect), other.sql.apply(dialect)),
                 (dialect, row) -> truth.apply(dialect, row).or(other.truth.apply(dialect, row)));
     }
@@ -137,8 +163,9 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
                 .toList();
     }
 
-    private static Condition onValue(Name name, Function<Dialect, String> sql, BiPredicate<Dialect, Object> test) {
-        return new Condition(dialect -> name.spelling() + " " + sql.apply(dialect), (dialect, row) -> {
+    private static Condition onValue(
+            Name name, Tree tree, Function<Dialect, String> sql, BiPredicate<Dialect, Object> test) {
+        return new Condition(tree, dialect -> name.spelling() + " " + sql.apply(dialect), (dialect, row) -> {
             Object value = row.get(name.column());
             return value == null ? Truth.UNKNOWN : Truth.of(test.test(dialect, value));
         });

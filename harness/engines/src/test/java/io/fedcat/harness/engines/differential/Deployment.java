@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,10 +66,12 @@ final class Deployment implements AutoCloseable {
     private final KafkaCluster kafka;
     private final PostgresServer postgres;
     private final S3Server s3;
+    private final StandIns standIns = new StandIns();
     private final Map<Dialect, Engine> engines = new ConcurrentSkipListMap<>();
 
     private final List<Process> services = new CopyOnWriteArrayList<>();
 
+    private volatile String frontUrl = "";
     private volatile String sqlServer = "";
     private volatile Optional<Engine> throughFront = Optional.empty();
 
@@ -87,18 +90,23 @@ final class Deployment implements AutoCloseable {
 
     void start() throws Exception {
         FedcatCommand.install(dir.resolve("fedcat"));
-        Map<String, String> avro = Map.of(
-                "avro.schema.directory", Files.createDirectories(avroSchemas()).toString());
+        Map<String, String> schemas = Map.of(
+                "schema.registry.url",
+                standIns.url(),
+                "avro.schema.directory",
+                Files.createDirectories(avroSchemas()).toString());
         Files.write(
                 storeSettings(),
                 Json.write(Map.of(
                         "kafka://" + kafka.addresses(),
-                        avro,
+                        schemas,
                         postgres.location(),
                         postgres.settings(),
                         s3.location(),
                         s3.settings())));
 
+        FedcatCommand.Running front = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
+        services.add(front.process());
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Callable<Object>> starts = new ArrayList<>(List.of(
                 Executors.callable(kafka::start),
@@ -107,12 +115,13 @@ final class Deployment implements AutoCloseable {
                 this::startSpark,
                 this::startSqlServer));
         if (TrinoEngine.isAvailable()) {
-            starts.add(this::startTrino);
+            starts.add(() -> startTrino(front));
         }
         for (Future<Object> start : threads.invokeAll(starts)) {
             start.get();
         }
         threads.shutdown();
+        frontUrl = "http://" + addressOf(front);
         configurePostgres();
     }
 
@@ -151,6 +160,22 @@ final class Deployment implements AutoCloseable {
         }
     }
 
+    /** Close it. */
+    PythonReaders startPython(Setup setup) {
+        Map<String, String> settings = new HashMap<>(s3.settings());
+        settings.put("s3.region", settings.get("client.region"));
+        settings.put("uri", frontUrl);
+        try {
+            return new PythonReaders(catalog, settings, setup.host(), dir.resolve("python-" + setup + ".log"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    StandIns standIns() {
+        return standIns;
+    }
+
     Stores openStores() {
         return new Stores(StoreSettings.read(storeSettings()));
     }
@@ -177,6 +202,7 @@ final class Deployment implements AutoCloseable {
         kafka.close();
         postgres.close();
         s3.close();
+        standIns.close();
         Directories.delete(dir);
     }
 
@@ -186,13 +212,11 @@ final class Deployment implements AutoCloseable {
         return spark.query("SET TIME ZONE 'America/New_York'");
     }
 
-    private Object startTrino() throws IOException {
-        FedcatCommand.Running started = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
-        services.add(started.process());
+    private Object startTrino(FedcatCommand.Running front) throws IOException {
         TrinoThroughFront.installConnector(dir.resolve("trino"));
         TrinoEngine trino = new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"));
         engines.put(Dialect.TRINO, trino);
-        String url = "http://" + addressOf(started);
+        String url = "http://" + addressOf(front);
         throughFront = Optional.of(new TrinoThroughFront(trino, url, s3.settings()));
         return trino;
     }

@@ -15,15 +15,18 @@ enum Dialect {
     /** DuckDB's, with a parameter for each constant. */
     JDBC,
     SPARK,
-    TRINO;
+    TRINO,
+    /** These two get a {@link Condition.Tree}. Their SQL serves only to report a difference. */
+    PYICEBERG,
+    POLARS;
 
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSS", Locale.ROOT);
     private static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
-    /** Trino compares as IEEE 754 does. In the others NaN equals itself, and is greater than every other number. */
+    /** Trino and PyIceberg compare as IEEE 754 does. In the others NaN equals itself, and is greater than every other number. */
     boolean ordersNaN() {
-        return this != TRINO;
+        return this != TRINO && this != PYICEBERG;
     }
 
     String literal(Object value, ScalarType type) {
@@ -64,7 +67,7 @@ enum Dialect {
 
     private String choose(String duckDb, String spark, String trino) {
         return switch (this) {
-            case DUCKDB, JDBC -> duckDb;
+            case DUCKDB, JDBC, PYICEBERG, POLARS -> duckDb;
             case SPARK -> spark;
             case TRINO -> trino;
         };

@@ -43,7 +43,8 @@ class DifferentialLongIT {
             deployment.start();
             List<Setup> setups = Stream.of(Setup.values())
                     .filter(setup -> setup != Setup.BEHIND_THE_FRONT
-                            || deployment.throughFront().isPresent())
+                            || deployment.throughFront().isPresent()
+                            || PythonReaders.areAvailable())
                     .toList();
             List<Setup> onKafka = setups.stream().filter(Setup::usesServers).toList();
             onKafka.forEach(

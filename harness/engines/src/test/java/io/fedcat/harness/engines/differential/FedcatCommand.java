@@ -72,6 +72,21 @@ record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSe
         return new Running(launch(dir, List.of(), arguments), dir.resolve("out"));
     }
 
+    /** Stops the command when the action has ended. */
+    void runDuring(Runnable action, String... arguments) {
+        try {
+            Process process = start(arguments).process();
+            try {
+                action.run();
+            } finally {
+                process.destroy();
+                Exits.await(process);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private Process launch(Path dir, List<String> lines, String... arguments) throws IOException {
         // Java would encode the arguments by the locale of this JVM. A script passes them on as UTF-8.
         Path script = Files.writeString(dir.resolve("script"), script(arguments));

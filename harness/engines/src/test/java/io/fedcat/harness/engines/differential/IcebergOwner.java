@@ -158,6 +158,10 @@ final class IcebergOwner implements AutoCloseable {
         table.manageSnapshots()
                 .createTag("attached", table.currentSnapshot().snapshotId())
                 .commit();
+        return currentMetadata();
+    }
+
+    String currentMetadata() {
         return ((HasTableOperations) table).operations().current().metadataFileLocation();
     }
 

@@ -23,8 +23,11 @@ final class QueryGenerator {
     private final Random random;
     private final Samples samples;
     private final TableModel table;
+    private final boolean mixesTypes;
 
-    QueryGenerator(Random random, Samples samples, TableModel table) {
+    /** @param mixesTypes whether a constant may have another type than its column */
+    QueryGenerator(Random random, Samples samples, TableModel table, boolean mixesTypes) {
+        this.mixesTypes = mixesTypes;
         this.random = random;
         this.samples = samples;
         this.table = table;
@@ -42,8 +45,12 @@ final class QueryGenerator {
             case 1, 2 -> aggregate();
             case 3 -> join();
             case 4, 5, 6 -> unionAll();
-            default -> select(condition(2));
+            default -> nextScan();
         };
+    }
+
+    Query.Select nextScan() {
+        return select(condition(2));
     }
 
     private Query.Select select(Condition where) {
@@ -135,7 +142,7 @@ final class QueryGenerator {
 
     /** An engine casts the column to compare it with such a constant, and may still push the comparison down. */
     private Constant perhapsOfAnotherType(Constant constant) {
-        if (random.nextInt(4) > 0) {
+        if (!mixesTypes || random.nextInt(4) > 0) {
             return constant;
         } else if (constant.value() instanceof Integer number) {
             return new Constant(number + random.nextLong(-1, 2), ColumnType.of(Kind.LONG));

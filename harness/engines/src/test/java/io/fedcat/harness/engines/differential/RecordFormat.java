@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.table.Table;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -36,7 +37,32 @@ interface RecordFormat {
     /** An encoder for the table's present schema and mapping. */
     Function<Row, byte[]> encoder(Table table);
 
-    /** A mapping that has times and decimals written as Debezium writes them. */
+    /** The nearest row that the format can hold. */
+    default Row fit(Row row, TableModel table) {
+        return row;
+    }
+
+    /** JSON as Confluent's serializer for JSON Schema frames it. */
+    static RecordFormat withJsonSchema(StandIns registry) {
+        int id = registry.register("JSON", "{\"type\": \"object\"}");
+        return table -> JSON.encoder(table).andThen(json -> framed(id, json));
+    }
+
+    static byte[] framed(int schemaId, byte[] value) {
+        return ByteBuffer.allocate(1 + Integer.BYTES + value.length)
+                .put((byte) 0)
+                .putInt(schemaId)
+                .put(value)
+                .array();
+    }
+
+    /** As in JSON, but a string has no quotes. */
+    static String text(Object value) {
+        JsonNode json = node(value);
+        return json.isTextual() ? json.textValue() : json.toString();
+    }
+
+    /** A mapping that has times and decimals written as Debezium writes them. The key, UUIDs and bytes are outside the record's value. */
     static Map<String, String> asDebezium(List<ColumnSpec> columns) {
         Map<String, String> mapping = new HashMap<>();
         for (ColumnSpec column : columns) {
@@ -46,12 +72,19 @@ interface RecordFormat {
                     : type.equals("date") ? "epoch_days" : type.startsWith("decimal") ? "debezium_decimal" : null;
             if (format != null) {
                 mapping.put(column.name(), "%s(raw_%s)".formatted(format, column.name()));
+            } else if (column.key()) {
+                mapping.put(column.name(), "record_key()");
+            } else if (type.equals("uuid") || type.equals("binary")) {
+                mapping.put(column.name(), "record_header(%s)".formatted(column.name()));
             }
         }
         return mapping;
     }
 
     private static void put(Map<String, Object> record, String field, Object value) {
+        if (field.startsWith("record_")) {
+            return;
+        }
         if (field.endsWith(")")) {
             record.put(field.substring(field.indexOf('(') + 1, field.length() - 1), AvroFormat.underlying(value));
         } else {

@@ -61,6 +61,7 @@ final class Scenario implements AutoCloseable {
     private final Setup setup;
     private final Optional<Engine> throughFront;
     private final Optional<Engine> jdbc;
+    private final Optional<PythonChecker> python;
     private final Options options;
     private final Runnable onStep;
     private final Consumer<String> onDifference;
@@ -83,6 +84,9 @@ final class Scenario implements AutoCloseable {
         this.table = new TestedTable(deployment, setup, empty, random, samples);
         this.checker = new AnswerChecker(deployment.fedcat(setup.host()), deployment.engines(), setup.table());
         this.jdbc = setup == Setup.BEHIND_THE_FRONT ? Optional.empty() : Optional.of(deployment.connectJdbc(setup));
+        this.python = setup.isReadThroughFront() && PythonReaders.areAvailable()
+                ? Optional.of(new PythonChecker(deployment.startPython(setup), checker, setup.table(), options))
+                : Optional.empty();
     }
 
     /** Runs one round. Every round ends with the columns that it began with. */
@@ -131,6 +135,7 @@ final class Scenario implements AutoCloseable {
     public void close() {
         checker.close();
         jdbc.ifPresent(Engine::close);
+        python.ifPresent(PythonChecker::close);
         table.close();
     }
 
@@ -197,7 +202,7 @@ final class Scenario implements AutoCloseable {
     }
 
     private List<Query> newQueries(TableModel model) {
-        return Stream.generate(new QueryGenerator(random, samples, model)::next)
+        return Stream.generate(new QueryGenerator(random, samples, model, true)::next)
                 .limit(setup == Setup.BEHIND_THE_FRONT ? half(options.queries()) : options.queries())
                 .toList();
     }
@@ -234,9 +239,13 @@ final class Scenario implements AutoCloseable {
     }
 
     private void checkThroughFront(String after, List<Query> generated, TableModel model, OptionalLong version) {
+        CompletableFuture<Void> inPython = CompletableFuture.runAsync(
+                () -> python.ifPresent(readers -> report(after, readers.differences(model, version))),
+                task -> new Thread(task).start());
         throughFront.ifPresent(engine -> report(
                 after + ", through the front",
                 checker.differencesIn(Dialect.TRINO, engine, afterAFullScan(generated, model), model, version)));
+        inPython.join();
     }
 
     private void report(String after, List<String> differences) {

@@ -55,6 +55,11 @@ enum Setup {
         return this == JSON_ON_S3 || this == AVRO_ON_DISK || this == BEHIND_THE_FRONT;
     }
 
+    /** Such a topic also has records in Protobuf, and under a JSON Schema. */
+    boolean hasBadRecords() {
+        return this == AVRO_ON_DISK || this == BEHIND_THE_FRONT;
+    }
+
     boolean attachesHistory() {
         return this == LOCAL || this == JSON_ON_S3 || this == BEHIND_THE_FRONT;
     }

@@ -68,6 +68,11 @@ final class TestedTable implements AutoCloseable {
     private final Random random;
     private final Samples samples;
     private final RowGenerator generator;
+    private final RecordFormat format;
+
+    /** Each writes one more batch, to a lane of its own. */
+    private final List<RecordFormat> otherFormats;
+
     private final Optional<TopicProducer> producer;
     private final Optional<IcebergOwner> owner;
     private TableModel model;
@@ -85,10 +90,12 @@ final class TestedTable implements AutoCloseable {
         Path home = deployment.homeOf(name);
         String files = setup.usesS3() ? deployment.s3().location() + "/" + name : home.toString();
         create(setup, home, files + "/fedcat");
-        RecordFormat format =
-                setup == Setup.AVRO_ON_DISK ? new AvroFormat(deployment.avroSchemas()) : RecordFormat.JSON;
+        otherFormats = setup.hasBadRecords()
+                ? List.of(new ProtobufFormat(deployment.standIns()), RecordFormat.withJsonSchema(deployment.standIns()))
+                : List.of();
+        format = setup == Setup.AVRO_ON_DISK ? new AvroFormat(deployment.avroSchemas()) : RecordFormat.JSON;
         producer = setup.usesServers()
-                ? Optional.of(new TopicProducer(deployment.kafka().addresses(), name, format))
+                ? Optional.of(new TopicProducer(deployment.kafka().addresses(), name))
                 : Optional.empty();
         owner = setup.attachesHistory()
                 ? Optional.of(new IcebergOwner(
@@ -116,8 +123,16 @@ final class TestedTable implements AutoCloseable {
             return;
         }
         long[] ends = IntStream.range(0, LANES)
-                .mapToLong(lane -> producer.get().write(table(), lane, newRows(LOG)))
+                .mapToLong(lane -> producer.get().write(table(), lane, format, newRows(LOG)))
                 .toArray();
+        for (int lane = 0; lane < otherFormats.size(); lane++) {
+            RecordFormat other = otherFormats.get(lane);
+            List<Row> rows = generator.batch(model, LOG, BATCH / 2).stream()
+                    .map(row -> other.fit(row, model))
+                    .toList();
+            model = model.insert(rows);
+            ends[lane] = producer.get().write(table(), lane, other, rows);
+        }
         // Kafka makes a transaction's records readable a moment after it has acknowledged the commit.
         await("the publisher").atMost(PATIENCE).pollInSameThread().until(() -> {
             fedcat.run("publisher", name, "--once");
@@ -296,7 +311,7 @@ final class TestedTable implements AutoCloseable {
             sources.add(SourceSpec.rows("rows", home.resolve("rows").toString(), LANES));
         }
         sources.add(SourceSpec.files("files", files));
-        if (setup == Setup.AVRO_ON_DISK || setup == Setup.BEHIND_THE_FRONT) {
+        if (setup.hasBadRecords()) {
             sources.replaceAll(source -> source.kind() == LOG ? source.with(BadRecords.SET_ASIDE) : source);
         }
         commit(new CreateTable(
@@ -338,9 +353,35 @@ final class TestedTable implements AutoCloseable {
                     .toList();
             model = model.insert(rows);
             history.append(rows);
+            if (file == 0) {
+                attach(history, absent);
+            }
         }
         history.deleteTwoRows().forEach(id -> model = model.delete(id));
-        List<String> arguments = new ArrayList<>(List.of("table", "attach-iceberg", name, history.tagForAttaching()));
+        follow(history);
+    }
+
+    /** Runs a pool until it has found the owner's latest commit. */
+    private void follow(IcebergOwner history) {
+        FileBounds before = table().source("history").files();
+        deployment.standIns().setCurrentMetadata(name, history.tagForAttaching());
+        fedcat.runDuring(
+                () -> await("the owner's commit")
+                        .atMost(PATIENCE)
+                        .until(() -> !table().source("history").files().equals(before)),
+                "workers",
+                name);
+    }
+
+    private void attach(IcebergOwner history, List<String> absent) {
+        deployment.standIns().setCurrentMetadata(name, history.currentMetadata());
+        List<String> arguments = new ArrayList<>(List.of(
+                "table",
+                "attach-iceberg",
+                name,
+                name,
+                "--rest=" + deployment.standIns().url(),
+                "--follow"));
         absent.forEach(column -> arguments.add("--absent=" + column));
         fedcat.run(arguments.toArray(String[]::new));
     }
