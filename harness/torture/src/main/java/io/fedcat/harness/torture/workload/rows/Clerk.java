@@ -19,6 +19,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
 import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.time.Duration;
@@ -137,21 +138,25 @@ final class Clerk {
                                 .formatted(table, errand.amount(), errand.idList()));
             case DELETE -> {
                 execute(signed, "DELETE FROM %s WHERE id IN (%s)".formatted(table, errand.idList()));
-                // The dead rows are still in their store, and a correction must miss them.
-                run(new Errand(Errand.Kind.CORRECT, errand.ids(), errand.amount(), errand.seq()), keyed);
+                if (!keyed) {
+                    // It must miss the dead rows. A TableCorrector would ask twice, and so hide a wrong first answer.
+                    Errand late = new Errand(Errand.Kind.CORRECT, errand.ids(), errand.amount(), errand.seq());
+                    new Corrector(context.withName(late.author()), Tables.ROWS).apply(correctionsOf(late));
+                }
             }
             case INSERT ->
                 execute(
                         signed,
                         "INSERT INTO %s VALUES (%s, %s, %s)"
                                 .formatted(table, errand.idList(), errand.amount(), errand.seq()));
-            case CORRECT ->
-                new TableCorrector(signed, keyed ? null : Tables.ROWS)
-                        .apply(errand.ids().stream()
-                                .map(id ->
-                                        Correction.update(Map.of(Cargo.KEY, id), Map.of(Cargo.AMOUNT, errand.amount())))
-                                .toList());
+            case CORRECT -> new TableCorrector(signed, keyed ? null : Tables.ROWS).apply(correctionsOf(errand));
         }
+    }
+
+    private static List<Correction> correctionsOf(Errand errand) {
+        return errand.ids().stream()
+                .map(id -> Correction.update(Map.of(Cargo.KEY, id), Map.of(Cargo.AMOUNT, errand.amount())))
+                .toList();
     }
 
     private void execute(WorkerContext signed, String sql) {
