@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Type;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -95,14 +94,15 @@ record ProtobufFormat(StandIns registry) implements RecordFormat {
         FieldDescriptorProto.Builder field =
                 parent.addFieldBuilder().setName(name).setNumber(parent.getFieldCount());
         return switch (type.kind()) {
-            case BOOLEAN -> field.setType(Type.TYPE_BOOL);
-            case INT -> field.setType(Type.TYPE_INT32);
-            case LONG -> field.setType(Type.TYPE_SINT64);
-            case FLOAT -> field.setType(Type.TYPE_FLOAT);
-            case DOUBLE -> field.setType(Type.TYPE_DOUBLE);
-            case BINARY -> field.setType(Type.TYPE_BYTES);
-            case STRING, UUID, DECIMAL, DATE, TIME, TIMESTAMP -> field.setType(Type.TYPE_STRING);
-            case TIMESTAMPTZ -> field.setType(Type.TYPE_MESSAGE).setTypeName(".google.protobuf.Timestamp");
+            case BOOLEAN -> field.setType(FieldDescriptorProto.Type.TYPE_BOOL);
+            case INT -> field.setType(FieldDescriptorProto.Type.TYPE_INT32);
+            case LONG -> field.setType(FieldDescriptorProto.Type.TYPE_SINT64);
+            case FLOAT -> field.setType(FieldDescriptorProto.Type.TYPE_FLOAT);
+            case DOUBLE -> field.setType(FieldDescriptorProto.Type.TYPE_DOUBLE);
+            case BINARY -> field.setType(FieldDescriptorProto.Type.TYPE_BYTES);
+            case STRING, UUID, DECIMAL, DATE, TIME, TIMESTAMP -> field.setType(FieldDescriptorProto.Type.TYPE_STRING);
+            case TIMESTAMPTZ ->
+                field.setType(FieldDescriptorProto.Type.TYPE_MESSAGE).setTypeName(".google.protobuf.Timestamp");
             case NESTED -> {
                 DescriptorProto.Builder inner = parent.addNestedTypeBuilder().setName("Of" + field.getNumber());
                 if (type instanceof NestedType.MapOf map) {
@@ -111,13 +111,13 @@ record ProtobufFormat(StandIns registry) implements RecordFormat {
                     inner.addFieldBuilder()
                             .setName("value")
                             .setNumber(2)
-                            .setType(Type.TYPE_MESSAGE)
+                            .setType(FieldDescriptorProto.Type.TYPE_MESSAGE)
                             .setTypeName(".google.protobuf.ListValue");
                     field.setLabel(Label.LABEL_REPEATED);
                 } else {
                     type.children().forEach(child -> addField(inner, child.name(), child.type()));
                 }
-                yield field.setType(Type.TYPE_MESSAGE).setTypeName(inner.getName());
+                yield field.setType(FieldDescriptorProto.Type.TYPE_MESSAGE).setTypeName(inner.getName());
             }
         };
     }
