@@ -37,10 +37,11 @@ Three different planted bugs were all "found" by seed 52, with the same hash. Th
 It was also right: seed 84 showed that a busy front lists records twice if they were published and handed into the row store between two of its snapshots.
 
 On a busy machine, with each patch compiled over one build, it found 11 of its 15 planted bugs. The false finds used up the time for `cache-collected-under-pin`, `edit-over-a-correction`, `graves-not-read`
-and `salvage-takes-other-restores-rows`. Each went unnoticed for at least 80 of its 200 seeds.
+and `salvage-takes-other-restores-rows`. Each went unnoticed for at least 80 of its 200 seeds, and `graves-not-read`, which torture has found, for all.
 
 ## Torture and the correction of a dead row
 
 The bug shows only if a correction names a deleted row that is still in the row store, and no row elsewhere. Each `DELETE` is now followed by a correction of its keys.
 That alone missed it on a starved machine, where the edited table saw one `DELETE` in a run. So a clerk also deletes a row of the row store after every third errand.
 With 19 deletes it still missed: `TableCorrector` checks a second time, which hides the bug. So that correction goes to `Corrector` itself.
+One run after that, with six deletes at a load of 160, **still missed it**. We do not know why.
