@@ -35,3 +35,11 @@ What users lose during a restart is the margin for a second fault. [Cuts no long
 
 One run of `estate-faults.json` at ea55b16f, on a quiet EPYC, was ended by our time limit before its report. So its gaps and failed cuts are unknown. Two killed voters served after 10.6 and 11.2 s.
 By the logs, each emptied voter was cleared about 10 s after its fault, and a new leader came only after each of the four faults of a leader. Of 28 sampled seconds, the slowest saved 15,000 commits.
+
+[A later run](faults-under-the-whole-estate.md) has the gaps.
+
+## With a million tables
+
+One run at ee801eb6 had the tables and writers of `estate-million.json`, but only 300 clients with 10,000 cuts a second. Its nodes had 4 cores of a quiet EPYC, heaps of 12 GiB and backups, on JDK 17.
+A killed follower had loaded 4.8 s after its restart, and **served after 15.3 s.** Its port opened only then, at the end of `ReplayWait`'s 10 s, and the first read was answered.
+In those 50 s no cut failed, and their p99 was 16 ms. The catalog saved 35,700 commits a second, the longest in 2.4 s, without an election or a lapsed claim.

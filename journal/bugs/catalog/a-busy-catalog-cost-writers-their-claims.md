@@ -16,3 +16,4 @@ and so is that of the generator, which sent up to 4 s late.
 **Test.** `BusyCatalogTest`.
 
 **What is left.** A catalog that is offered twice what it can save still makes writes wait. A claim still lapses if its grant is not heard within its lifetime.
+A rerun with these fixes, at ee801eb6, met our limit of 265 s before its report, where the run before had taken 219 s. Its host was busier, but we do not know the cause. So their effect at that scale is not measured.
