@@ -166,6 +166,7 @@
 | [A lighter round, and a front that starts sooner](decisions/a-lighter-round-and-a-quicker-front.md) | 2027-01-08 | in use |  |
 | [A load is staged locally, and committed as edits](decisions/backfills.md) | 2027-01-08 | in use |  |
 | [A row store's writers render their own rows](decisions/writers-render-their-rows.md) | 2027-01-08 | in use |  |
+| [A table that is not heavy changes hands](decisions/a-light-table-changes-hands.md) | 2027-01-08 | open |  |
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 | [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
 
@@ -240,6 +241,7 @@
 |---|---|---|---|
 | [The pipeline at 400,000 events a second](runs/the-pipeline.md) | 2027-01-04 | past |  |
 | [A day of hand-offs, without the pauses](runs/a-sped-up-day.md) | 2027-01-08 | measured |  |
+| [Bursts, wide records, hot partitions and three pools](runs/bursts-hot-partitions-and-three-pools.md) | 2027-01-08 | open |  |
 | [What the workers could do before records were decoded once](runs/workers-before-segments.md) | 2027-01-08 | past |  |
 
 ## Bugs: catalog
