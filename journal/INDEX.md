@@ -397,6 +397,7 @@
 | [Reading through the front damaged the owner's Iceberg table](bugs/queries/the-front-damaged-an-owners-table.md) | 2027-01-08 | fixed |  |
 | [The SQL client did not try a server that was back](bugs/queries/the-sql-client-did-not-try-again.md) | 2027-01-08 | fixed |  |
 | [The SQL server grew by a gigabyte](bugs/queries/the-sql-server-grew-by-a-gigabyte.md) | 2027-01-08 | fixed |  |
+| [A busy front doubled rows that passed through the log](bugs/queries/a-busy-front-doubled-rows-that-passed-through-the-log.md) | 2027-01-09 | fixed |  |
 
 ## Bugs: recovery
 

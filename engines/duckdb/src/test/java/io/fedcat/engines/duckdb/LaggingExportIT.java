@@ -126,21 +126,29 @@ class LaggingExportIT {
     @ParameterizedTest
     @ValueSource(strings = {ROWS, FILES})
     void aLogsRowsShowOnceWhetherOrNotTheyFollowItsPolicyIntoTheRowStore(String to) throws IOException {
-        TestTable table = CATALOG.create("lagging.to_" + to, "a int");
-        Table first = table.cut().table();
-        MovePolicy move = new MovePolicy(ROWS, TimeSpan.parse("2m"), TimeSpan.parse("30s"));
-        table.context()
-                .client()
-                .submit(Commit.of(
-                        "test", new SetMovePolicy(first.name(), first.schema().id(), LOG, move)))
-                .join()
-                .orThrow();
+        TestTable table = movingIntoRows("lagging.to_" + to);
         table.put(LOG, 0, 10, id -> Map.of("a", 1));
         check(table);
 
         table.move(LOG, to);
         // It hides the manifest that would tell where the rows went.
         table.foldAndCompact();
+
+        assertThat(check(table)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROWS, FILES})
+    void recordsThatCameAndLeftBetweenTwoSnapshotsShowOnce(String to) throws IOException {
+        TestTable table = movingIntoRows("lagging.through_to_" + to);
+        table.put(FILES, 0, 10, id -> Map.of("a", 1));
+        // The first is slow, and a snapshot that is too old is not extended.
+        exporter.export(table.cut().table());
+        exporter.export(table.cut().table());
+
+        table.put(LOG, 10, 20, id -> Map.of("a", 1));
+        table.move(LOG, to);
+        table.put(LOG, 20, 30, id -> Map.of("a", 1));
 
         assertThat(check(table)).isNotEmpty();
     }
@@ -186,6 +194,19 @@ class LaggingExportIT {
         table.foldAndCompact();
 
         assertThat(check(table)).containsExactly(files.get(1));
+    }
+
+    private static TestTable movingIntoRows(String name) {
+        TestTable table = CATALOG.create(name, "a int");
+        Table first = table.cut().table();
+        MovePolicy move = new MovePolicy(ROWS, TimeSpan.parse("2m"), TimeSpan.parse("30s"));
+        table.context()
+                .client()
+                .submit(Commit.of(
+                        "test", new SetMovePolicy(first.name(), first.schema().id(), LOG, move)))
+                .join()
+                .orThrow();
+        return table;
     }
 
     private void correctAny(TestTable table, Random random) {

@@ -98,6 +98,13 @@ public final class CoverExtension {
     /** The publisher has mostly left them as files already. */
     private void addRecords(Source log, List<Cover.Piece> kept, List<CompletableFuture<Cover.Piece>> written) {
         LaneRanges missing = appended(log);
+        if (movesIntoRows(later, log)) {
+            // Those that have left already are among the row store's new rows.
+            missing.take(IntStream.range(0, log.lanes().count())
+                    .mapToObj(lane -> asOfNow(log, lane, 0, log.lanes().start().get(lane)))
+                    .filter(left -> left.length() > 0)
+                    .toList());
+        }
         kept.addAll(stores.cache(later).takeWholeFiles(later, log, missing));
         write(log, missing, written);
     }
