@@ -167,6 +167,20 @@ class LaggingExportIT {
         });
     }
 
+    /** No row dies with the correction, so the snapshot that is uploaded ahead has no mask for the new file. */
+    @Test
+    void aDeadRowStaysDeadWhenACorrectionReplacesItsFile() throws IOException {
+        TestTable table = CATALOG.create("lagging.guessed", "a int");
+        table.put(ROWS, 0, 500, id -> Map.of("a", 1));
+        Random random = new Random(1);
+        editAny(table, random, -1);
+        for (int round = 0; round < 3; round++) {
+            check(table);
+            correctAny(table, random);
+        }
+        check(table);
+    }
+
     @Test
     void filesThatAFoldHasReplacedAreListedOnlyUnderAPin() throws IOException {
         TestTable table = CATALOG.create("lagging.folded", "a int");

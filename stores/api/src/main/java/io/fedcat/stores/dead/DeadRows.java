@@ -12,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -57,7 +60,13 @@ public final class DeadRows {
     private static final Duration FILE_LIFE = Duration.ofDays(1);
     private static final int HEAP_PER_RANGE = 48;
 
+    /** A silent store must not gather threads. */
+    private static final int MOST_READS_AHEAD = 16;
+
+    private static final Executor READERS = new SharedThreads("dead-files", 2 * MOST_READS_AHEAD);
+
     private final Stores stores;
+    private final Semaphore readsAhead = new Semaphore(MOST_READS_AHEAD);
     private final AsyncCache<Object, Known> known = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
             .<Object, Known>weigher((key, value) -> weightOf(value.bytes))
@@ -84,6 +93,22 @@ public final class DeadRows {
      */
     public DeadSet of(Table table) {
         return of(table, table.edits().dead());
+    }
+
+    /** Begins to read a cut's newest dead file, for a caller who has other requests to wait for. That caller meets any failure later. */
+    public void expect(Table table) {
+        List<DeadFile> dead = table.edits().dead().stream()
+                .filter(file -> !file.holdsGraves())
+                .toList();
+        if (dead.isEmpty()) {
+            return;
+        }
+        SetKey newest =
+                new SetKey(Tenancy.of(table, table.editStore().orElseThrow()), List.of(dead.get(dead.size() - 1)));
+        if (!known.asMap().containsKey(newest) && readsAhead.tryAcquire()) {
+            var unused = CompletableFuture.runAsync(() -> of(table, newest.dead), READERS)
+                    .whenComplete((read, failure) -> readsAhead.release());
+        }
     }
 
     /** The same columns, whose readers pass over a log's records that cannot be decoded, if those are dead. */

@@ -62,6 +62,11 @@ record SnapshotContents(
      * @param io through which to write the files that nobody has written yet
      */
     SnapshotContents extendedTo(Table later, Stores stores, SupportsPrefixOperations io) {
+        return withNoNewDeaths(later, stores, io).withDeathsSince(table, stores);
+    }
+
+    /** The first half of {@link #extendedTo}. No caller may be shown the result before {@link #withDeathsSince} has agreed with it. */
+    SnapshotContents withNoNewDeaths(Table later, Stores stores, SupportsPrefixOperations io) {
         AddedRows edited = AddedRows.between(table, later, base);
         CoverExtension.Result result = new CoverExtension(
                         stores, table, later, base.store().icebergCache().through(io))
@@ -76,21 +81,22 @@ record SnapshotContents(
                 .filter(file -> !known.contains(file.path()))
                 .toList();
         List<Misread> found = new MisreadValueFinder().inEach(io, added, FileField.of(base.columns()));
-        if (!later.edits().dead().isEmpty() && !allWritten.isEmpty() && io instanceof Uploads uploads) {
-            // A mask is made from the stored file.
-            uploads.await();
-        }
-        Masks extendedMasks = table.edits().dead().equals(later.edits().dead())
-                ? masks.forCover(stores, later, extended)
-                : Masks.of(stores, later, edited.base(), extended);
         return new SnapshotContents(
                 later,
                 edited.base(),
                 extended,
                 allWritten,
-                extendedMasks,
+                masks.withNoNewDeaths(stores, later, extended),
                 Stream.of(misread, found, edited.misread())
                         .flatMap(List::stream)
                         .toList());
+    }
+
+    /** The second half. A mask is made from the stored file, so all that were written must be durable. */
+    SnapshotContents withDeathsSince(Table earlier, Stores stores) {
+        Masks found = earlier.edits().dead().equals(table.edits().dead())
+                ? masks.forCover(stores, table, cover)
+                : Masks.of(stores, table, base, cover);
+        return new SnapshotContents(table, base, cover, written, found, misread);
     }
 }

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Futures;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
@@ -97,10 +98,7 @@ public final class SnapshotExporter {
         SnapshotContents contents = extended == null ? findAnew(table) : extended;
         current = contents;
         if (last == null || !showsTheSame(last.contents(), contents) || (extended == null && !isPresent(last))) {
-            if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
-                writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
-            }
-            last = new Written(contents, writer.write(contents), writer.firstList());
+            last = write(contents);
         }
         if (oldestHeld.isPresent()) {
             Written newest = last;
@@ -112,11 +110,19 @@ public final class SnapshotExporter {
     /** Begins to fetch what a later export will need. Any thread may call it, also during an export. */
     public void expect(Table table) {
         TableCache.homeOf(table).ifPresent(home -> stores.cache(table).expect(table));
+        stores.deadRows().expect(table);
     }
 
     /** The same snapshot for a caller who has sent {@link #NEGATIVE_ZERO_HEADER}. Where that differs, it has a file of its own. */
     public static TableMetadata allowingNegativeZero(TableMetadata exported) {
         return ExportedMetadata.allowingNegativeZero(exported);
+    }
+
+    private Written write(SnapshotContents contents) {
+        if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
+            writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
+        }
+        return new Written(contents, writer.write(contents), writer.firstList());
     }
 
     private SnapshotContents findAnew(Table table) {
@@ -147,15 +153,44 @@ public final class SnapshotExporter {
             return from;
         }
         try {
-            SnapshotContents extended = from.extendedTo(table, stores, Objects.requireNonNull(uploads));
+            stores.deadRows().expect(table);
+            SnapshotContents extended = from.withNoNewDeaths(table, stores, Objects.requireNonNull(uploads));
             if (RowsKept.allWentToFiles(known.table(), table, extended.cover())) {
-                return extended;
+                return withDeaths(extended, from, mayWriteAhead(known.table(), table));
             }
             LOG.log(System.Logger.Level.DEBUG, () -> "Could not tell where the rows of " + table.name() + " went");
         } catch (StoreException e) {
             LOG.log(System.Logger.Level.DEBUG, () -> "Could not extend the snapshot of " + table.name(), e);
         }
         return null;
+    }
+
+    /**
+     * Finding the dead rows of new files takes a round trip, and mostly there are none. So the snapshot may be uploaded meanwhile. If that
+     * guess was wrong, nobody learns its name.
+     */
+    private SnapshotContents withDeaths(SnapshotContents guess, SnapshotContents from, boolean writesAhead) {
+        if (guess.table().edits().dead().isEmpty()
+                && from.table().edits().dead().isEmpty()) {
+            return guess;
+        }
+        CompletableFuture<Void> dataFiles = Objects.requireNonNull(uploads)
+                .durable(guess.written().stream().map(piece -> piece.file().path()));
+        Written ahead = writesAhead ? write(guess) : null;
+        Futures.await(dataFiles);
+        SnapshotContents found = guess.withDeathsSince(from.table(), stores);
+        if (ahead != null && found.masks().equals(guess.masks())) {
+            last = ahead;
+        }
+        return found;
+    }
+
+    /** Whether at most bad records have died between two cuts. Hardly any file has one of those. */
+    private static boolean mayWriteAhead(Table earlier, Table later) {
+        return !later.keyed()
+                && later.edits().dead().stream()
+                        .allMatch(file ->
+                                file.wasScreened() || earlier.edits().dead().contains(file));
     }
 
     private static boolean showsTheSame(SnapshotContents written, SnapshotContents wanted) {

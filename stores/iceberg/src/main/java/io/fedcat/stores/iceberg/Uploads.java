@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
@@ -39,13 +39,9 @@ final class Uploads implements SupportsPrefixOperations {
         return all;
     }
 
-    /** Waits for {@link #durable}. */
-    void await() {
-        try {
-            durable().join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+    /** As {@link #durable()}, but it waits for nothing unless one of these files is still under way. */
+    CompletableFuture<Void> durable(Stream<String> paths) {
+        return paths.anyMatch(underWay::containsKey) ? durable() : CompletableFuture.completedFuture(null);
     }
 
     synchronized void put(String path, byte[] content) {
