@@ -32,6 +32,9 @@ public final class CoverExtension {
     /** Reading so few rows from their store again is quicker than fetching the file that has them. */
     private static final long FEW_POSITIONS = 8_192;
 
+    /** RENDERS */
+    private static final boolean READS_STORES = Boolean.getBoolean("fedcat.front.reads-stores");
+
     private static final Executor READERS = new SharedThreads("cover-extension", 32);
 
     /** @param written those of its pieces that are new files, which no index lists */
@@ -105,7 +108,7 @@ public final class CoverExtension {
                     .filter(left -> left.length() > 0)
                     .toList());
         }
-        kept.addAll(stores.cache(later).takeWholeFiles(later, log, missing));
+        kept.addAll(takeWholeFiles(log, missing));
         write(log, missing, written);
     }
 
@@ -119,7 +122,7 @@ public final class CoverExtension {
             List<Cover.Piece> kept,
             List<CompletableFuture<Cover.Piece>> written) {
         Positions corrected = changedRows(rows, pieces);
-        Patches newPatches = corrected.isEmpty()
+        Patches newPatches = corrected.isEmpty() || READS_STORES
                 ? Patches.NONE
                 : stores.cache(later).patches(later, rows).filling(corrected);
         Positions unpatched = corrected.minus(newPatches.positions());
@@ -141,7 +144,7 @@ public final class CoverExtension {
             }
         }
         LaneRanges missing = new LaneRanges(wanted);
-        List<Cover.Piece> found = stores.cache(later).takeWholeFiles(later, rows, missing);
+        List<Cover.Piece> found = takeWholeFiles(rows, missing);
         next.addAll(found);
         newPatches.pieces().forEach(next::add);
         kept.addAll(
@@ -164,6 +167,10 @@ public final class CoverExtension {
             }
         }
         write(rows, missing, written);
+    }
+
+    private List<Cover.Piece> takeWholeFiles(Source source, LaneRanges missing) {
+        return READS_STORES ? List.of() : stores.cache(later).takeWholeFiles(later, source, missing);
     }
 
     /** A patch may be among the pieces twice, and may have rows for a file that has been replaced. */
@@ -195,8 +202,10 @@ public final class CoverExtension {
             return Positions.NONE;
         }
         TableCache cache = stores.cache(later);
+        if (!READS_STORES) {
         // The heads tell the differences.
         cache.findIfItAnswers(later);
+        }
         long[] first = before.end().toArray();
         pieces.stream()
                 .flatMap(piece -> piece.ranges().stream())
