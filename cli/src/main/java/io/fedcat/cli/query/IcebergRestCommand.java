@@ -1,5 +1,6 @@
 package io.fedcat.cli.query;
 
+import io.fedcat.stores.WarmUp;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.LocationsOption;
@@ -55,6 +56,7 @@ public final class IcebergRestCommand extends CatalogCommand implements Callable
     public Integer call() throws InterruptedException {
         CompletableFuture<Void> busy = new CompletableFuture<>();
         ClassArchive.keepUpToDate(busy::isDone);
+        var unusedWarmUp = CompletableFuture.runAsync(WarmUp::fileStores);
         try (Stores stores = new Stores(locations.storeSettings(clientOptions()));
                 IcebergRestServer server = new IcebergRestServer(clientOptions(), stores, listener())) {
             var unused = server.firstBusy().thenAccept(busy::complete);

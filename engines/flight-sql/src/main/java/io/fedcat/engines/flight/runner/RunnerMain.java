@@ -1,5 +1,6 @@
 package io.fedcat.engines.flight.runner;
 
+import io.fedcat.stores.WarmUp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -170,7 +171,7 @@ public final class RunnerMain {
         CompletableFuture<ClientThreads> clientThreads =
                 CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
-        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads);
+        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(WarmUp::fileStores, threads);
         Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
@@ -193,21 +194,6 @@ public final class RunnerMain {
         warm.join();
         fileStores.join();
         return flight;
-    }
-
-    /** Without recorded classes this takes seconds, which a server of local tables would never win back. */
-    private static void warmUpFileStores() {
-        if (ClassArchive.ofThisProcess()
-                .filter(archive -> Files.exists(archive.file()))
-                .isPresent()) {
-            for (FileStore.Provider provider : ServiceLoader.load(FileStore.Provider.class)) {
-                try {
-                    provider.warmUp();
-                } catch (IOException | RuntimeException e) {
-                    LOG.info("Could not warm up a file store, so the first query is slower", e);
-                }
-            }
-        }
     }
 
     private static void warmUp(SqlEngine engine) {
