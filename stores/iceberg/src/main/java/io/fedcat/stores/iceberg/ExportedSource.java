@@ -46,7 +46,8 @@ final class ExportedSource {
     /** All that decides what is listed for a manifest. */
     private record Serving(List<FileField> fields, Map<Integer, Integer> newIds) {}
 
-    private final SupportsPrefixOperations io;
+    private final IcebergStore store;
+    private final FileIO io;
     private final Layout layout;
     private final boolean forPolars;
     private final Map<String, Checked> checked = new ConcurrentHashMap<>();
@@ -62,9 +63,10 @@ final class ExportedSource {
     private List<Schema> snapshotSchemas = List.of();
 
     /** @param forPolars see {@link Dialect#mayBePolars} */
-    ExportedSource(IcebergStore store, boolean forPolars) {
+    ExportedSource(IcebergStore store, FileIO io, boolean forPolars) {
         this.forPolars = forPolars;
-        this.io = store.io();
+        this.store = store;
+        this.io = io;
         this.layout = store.layout();
         this.footers = new FooterScrubber(io, layout);
         this.misread = new MisreadFiles(layout);
@@ -213,7 +215,7 @@ final class ExportedSource {
             return;
         }
         if (wanted == null || wanted.wasAttached()) {
-            snapshotListings = wanted == null ? List.of() : AttachedSnapshot.listings(io, layout.root(), wanted);
+            snapshotListings = wanted == null ? List.of() : AttachedSnapshot.listings(store.io(), layout.root(), wanted);
             snapshotSchemas = List.of();
         } else {
             StoredSnapshot stored = StoredSnapshot.load(io, layout.resolve(wanted.metadata()), wanted.id());
