@@ -101,6 +101,18 @@ public final class OriginRuns {
             rows = Math.incrementExact(rows);
         }
 
+        /** Adds rows with the positions that follow the last one added. */
+        public void continueBy(int count) {
+            if ((nextPosition - 1) >> Integer.SIZE == (nextPosition - 1 + count) >> Integer.SIZE) {
+                nextPosition += count;
+                rows = Math.addExact(rows, count);
+            } else {
+                for (int i = 0; i < count; i++) {
+                    add(lastSource, lastLane, nextPosition);
+                }
+            }
+        }
+
         /** Adds the rows of the file's next part. That builder must not be used again. */
         public void addAll(Builder next) {
             int before = rows;

@@ -167,6 +167,22 @@ final class ChunkDecoder {
         return into;
     }
 
+    /** How many of the page's next numbers, up to a limit, each lie one step above the one before. It is 0 in a page with a null. */
+    int rowsInSteps(long step, int most) {
+        int limit = hasNulls ? 0 : Math.min(most, rows - row);
+        int count = 0;
+        for (long expected = value + step; count < limit && values[next + count] == expected; expected += step) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Passes over some {@link #rowsInSteps}. */
+    void skip(int count) {
+        row += count;
+        next += count;
+    }
+
     boolean isAtEnd() {
         return row == rows && valuesLeft == 0;
     }

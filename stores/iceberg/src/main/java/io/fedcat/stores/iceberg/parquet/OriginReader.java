@@ -25,6 +25,8 @@ public final class OriginReader {
     private static final long GROUPS_AT_ONCE =
             Math.max(1, Math.min(8, Runtime.getRuntime().maxMemory() >> 28));
 
+    private static final int ROWS_PER_LOOK = 128;
+
     private OriginReader() {}
 
     /** @param disk opens local files. A remote one's origins are first fetched into one, with many requests at once. */
@@ -75,6 +77,11 @@ public final class OriginReader {
                     ChunkDecoder.ofOwn(LEAVES.get(2), own.chunkOf(group, 2), path));
         }
 
+        private int restOfRun(long rowsLeft) {
+            // Without this, lanes that take turns would have the same positions looked at again and again.
+            return lanes.rowsInSteps(0, 1) == 0 ? 0 : lanes.rowsInSteps(0, positions.rowsInSteps(1, (int) Math.min(rowsLeft, ROWS_PER_LOOK)));
+        }
+
         OriginRuns.Builder decode() {
             OriginRuns.Builder runs = new OriginRuns.Builder();
             String source = soleSource.orElse("");
@@ -85,7 +92,12 @@ public final class OriginReader {
                         throw new IOException("a row has no origin");
                     }
                     source = isMixed ? sources.text(source) : source;
+                    int more = isMixed ? 0 : restOfRun(rows - row - 1);
                     runs.add(source, (int) lanes.number(), positions.number());
+                    runs.continueBy(more);
+                    lanes.skip(more);
+                    positions.skip(more);
+                    row += more;
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
