@@ -1,6 +1,5 @@
 package io.fedcat.cli.query;
 
-import io.fedcat.stores.WarmUp;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.LocationsOption;
@@ -8,6 +7,7 @@ import io.fedcat.engines.rest.IcebergRestServer;
 import io.fedcat.engines.rest.Listener;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.WarmUp;
 import io.fedcat.stores.disk.ClassArchive;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -20,7 +20,10 @@ public final class WarmUp {
                 try {
                     provider.warmUp();
                 } catch (IOException | RuntimeException e) {
-                    LOG.log(System.Logger.Level.INFO, "Could not warm up a file store, so the first answer is slower", e);
+                    LOG.log(
+                            System.Logger.Level.INFO,
+                            "Could not warm up a file store, so the first answer is slower",
+                            e);
                 }
             }
         }

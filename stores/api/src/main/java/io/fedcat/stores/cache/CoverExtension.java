@@ -203,8 +203,8 @@ public final class CoverExtension {
         }
         TableCache cache = stores.cache(later);
         if (!READS_STORES) {
-        // The heads tell the differences.
-        cache.findIfItAnswers(later);
+            // The heads tell the differences.
+            cache.findIfItAnswers(later);
         }
         long[] first = before.end().toArray();
         pieces.stream()

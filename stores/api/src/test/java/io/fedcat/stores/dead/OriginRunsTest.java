@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginRunsTest {
     /** The positions pass 2^31 and 2^32, where their lower halves change sign and begin again. */
@@ -51,5 +52,19 @@ class OriginRunsTest {
                 .isEqualTo(IntStream.range(0, file.size())
                         .filter(row -> dead.contains(file.get(row)))
                         .toArray());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4294967196L, 4294967197L, 4294967250L, 4294967295L})
+    void aRunMayBeGivenAtOnce(long first) {
+        OriginRuns.Builder origins = new OriginRuns.Builder();
+        origins.add("log", 0, first);
+        origins.continueBy(99);
+        origins.add("log", 0, first + 100);
+        origins.add("log", 0, first + 102);
+        DeadSet.Builder dead = new DeadSet.Builder();
+        LongStream.of(0, 60, 99, 100, 101, 102).forEach(step -> dead.add(new Origin("log", 0, first + step)));
+
+        assertThat(origins.build().rowsOf(dead.build()).toArray()).containsExactly(0, 60, 99, 100, 101);
     }
 }

@@ -40,7 +40,8 @@ record AddedRows(Base base, List<Misread> misread) {
                 .filter(manifest -> !known.contains(manifest) && isOfAnEdit(base.store(), manifest, origins))
                 .toList();
         // Files that were written under the present schema need no copies, for Polars either.
-        ExportedSource.Export export = new ExportedSource(base.store(), new FetchedOnce(base.store().io()), false)
+        ExportedSource.Export export = new ExportedSource(
+                        base.store(), new FetchedOnce(base.store().io()), false)
                 .export(new FileBounds(null, added), base.columns(), FileField.of(base.columns()));
         if (export.manifests().stream().mapToLong(ExportedManifest::rows).sum() != rows) {
             throw new StoreException(

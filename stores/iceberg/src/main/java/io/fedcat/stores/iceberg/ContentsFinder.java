@@ -147,7 +147,7 @@ final class ContentsFinder {
                         fileStores.stream().map(source -> open(table, source)).toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(table, source), store -> new ExportedSource(store, store.io(), forPolars))
+                                open(table, source), store -> new ExportedSource(store, forPolars))
                         .export(source.files(), Projection.all(table, source), exported))
                 .toList();
     }

@@ -22,7 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +62,10 @@ final class ExportedSource {
     private List<Schema> snapshotSchemas = List.of();
 
     /** @param forPolars see {@link Dialect#mayBePolars} */
+    ExportedSource(IcebergStore store, boolean forPolars) {
+        this(store, store.io(), forPolars);
+    }
+
     ExportedSource(IcebergStore store, FileIO io, boolean forPolars) {
         this.forPolars = forPolars;
         this.store = store;
@@ -215,7 +218,8 @@ final class ExportedSource {
             return;
         }
         if (wanted == null || wanted.wasAttached()) {
-            snapshotListings = wanted == null ? List.of() : AttachedSnapshot.listings(store.io(), layout.root(), wanted);
+            snapshotListings =
+                    wanted == null ? List.of() : AttachedSnapshot.listings(store.io(), layout.root(), wanted);
             snapshotSchemas = List.of();
         } else {
             StoredSnapshot stored = StoredSnapshot.load(io, layout.resolve(wanted.metadata()), wanted.id());

@@ -1,6 +1,5 @@
 package io.fedcat.engines.flight.runner;
 
-import io.fedcat.stores.WarmUp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,11 +16,10 @@ import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.stores.AllowedLocations;
-import io.fedcat.stores.FileStore;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.disk.ClassArchive;
+import io.fedcat.stores.WarmUp;
 import io.fedcat.stores.disk.Disk;
 import io.grpc.Context;
 import io.grpc.ServerInterceptors;
@@ -34,12 +32,10 @@ import java.io.Writer;
 import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;

@@ -79,7 +79,9 @@ public final class OriginReader {
 
         private int restOfRun(long rowsLeft) {
             // Without this, lanes that take turns would have the same positions looked at again and again.
-            return lanes.rowsInSteps(0, 1) == 0 ? 0 : lanes.rowsInSteps(0, positions.rowsInSteps(1, (int) Math.min(rowsLeft, ROWS_PER_LOOK)));
+            return lanes.rowsInSteps(0, 1) == 0
+                    ? 0
+                    : lanes.rowsInSteps(0, positions.rowsInSteps(1, (int) Math.min(rowsLeft, ROWS_PER_LOOK)));
         }
 
         OriginRuns.Builder decode() {
