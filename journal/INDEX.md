@@ -91,6 +91,7 @@
 | [A limit under a filter](decisions/a-limit-under-a-filter.md) | 2027-01-08 | decided |  |
 | [A snapshot costs only its change](decisions/a-snapshot-costs-only-its-change.md) | 2027-01-08 | decided |  |
 | [Cheap checks of copies, and one plan less](decisions/cheap-checks-of-copies.md) | 2027-01-08 | decided |  |
+| [Fewer round trips in the front](decisions/fewer-round-trips-in-the-front.md) | 2027-01-08 | in use |  |
 | [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | decided |  |
 | [Statements through the SQL server](decisions/statements-through-the-sql-server.md) | 2027-01-08 | decided |  |
 | [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |

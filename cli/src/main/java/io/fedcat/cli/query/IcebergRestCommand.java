@@ -7,7 +7,6 @@ import io.fedcat.engines.rest.IcebergRestServer;
 import io.fedcat.engines.rest.Listener;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.WarmUp;
 import io.fedcat.stores.disk.ClassArchive;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +55,6 @@ public final class IcebergRestCommand extends CatalogCommand implements Callable
     public Integer call() throws InterruptedException {
         CompletableFuture<Void> busy = new CompletableFuture<>();
         ClassArchive.keepUpToDate(busy::isDone);
-        var unusedWarmUp = CompletableFuture.runAsync(WarmUp::fileStores);
         try (Stores stores = new Stores(locations.storeSettings(clientOptions()));
                 IcebergRestServer server = new IcebergRestServer(clientOptions(), stores, listener())) {
             var unused = server.firstBusy().thenAccept(busy::complete);

@@ -32,7 +32,11 @@ public final class CoverExtension {
     /** Reading so few rows from their store again is quicker than fetching the file that has them. */
     private static final long FEW_POSITIONS = 8_192;
 
-    /** RENDERS */
+    /**
+     * With it, a front reads new rows from their stores, which spares its callers the request for a head. It is off because that made them
+     * wait over three times as long at 400,000 events a second. Turn it on only to try a slow file store with a few thousand rows a commit.
+     * See journal/decisions/fewer-round-trips-in-the-front.md.
+     */
     private static final boolean READS_STORES = Boolean.getBoolean("fedcat.front.reads-stores");
 
     private static final Executor READERS = new SharedThreads("cover-extension", 32);

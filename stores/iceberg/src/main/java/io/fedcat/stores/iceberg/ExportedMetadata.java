@@ -47,8 +47,9 @@ final class ExportedMetadata {
     private static final String MISFIT_PROPERTY = "fedcat.misfit";
 
     /**
-     * With it, engines scan a file of many narrow rows on several threads. It is off because neither that gain nor its cost to other
-     * queries has been timed on quiet cores. Turn it on if scans of a table under 4 GB leave cores idle. See journal/decisions/keyed-tables-in-trino.md.
+     * With it, engines scan a file of many narrow rows on several threads, which took Trino from 3.0 s to 2.5 in single runs. It is off because
+     * no other engine has been tested on such splits. Turn it on if Trino's scans of a table under 4 GB leave cores idle. See
+     * journal/decisions/fewer-round-trips-in-the-front.md.
      */
     private static final boolean SMALL_SPLITS = Boolean.getBoolean("fedcat.front.small-splits");
 

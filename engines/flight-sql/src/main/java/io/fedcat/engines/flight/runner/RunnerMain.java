@@ -16,10 +16,11 @@ import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.NativeLibraries;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.WarmUp;
+import io.fedcat.stores.disk.ClassArchive;
 import io.fedcat.stores.disk.Disk;
 import io.grpc.Context;
 import io.grpc.ServerInterceptors;
@@ -32,10 +33,12 @@ import java.io.Writer;
 import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -167,7 +170,7 @@ public final class RunnerMain {
         CompletableFuture<ClientThreads> clientThreads =
                 CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
-        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(WarmUp::fileStores, threads);
+        CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads);
         Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
@@ -190,6 +193,21 @@ public final class RunnerMain {
         warm.join();
         fileStores.join();
         return flight;
+    }
+
+    /** Without recorded classes this takes seconds, which a server of local tables would never win back. */
+    private static void warmUpFileStores() {
+        if (ClassArchive.ofThisProcess()
+                .filter(archive -> Files.exists(archive.file()))
+                .isPresent()) {
+            for (FileStore.Provider provider : ServiceLoader.load(FileStore.Provider.class)) {
+                try {
+                    provider.warmUp();
+                } catch (IOException | RuntimeException e) {
+                    LOG.info("Could not warm up a file store, so the first query is slower", e);
+                }
+            }
+        }
     }
 
     private static void warmUp(SqlEngine engine) {
