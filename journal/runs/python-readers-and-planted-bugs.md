@@ -34,6 +34,8 @@ Three different planted bugs were all "found" by seed 52, with the same hash. Th
 | -20081, -20074 | the export reports something else | It knew lost `.dead` files, and not lost `.graves` |
 | -89 | a row is doubled | With only graves lost, the salvage asks for `table upsert --off`. The table stays readable, and takes the remaining records as plain rows |
 
+For seed -89, 596bc6de stopped comparing that salvage's commits with the model. That was less strict, so it was taken back. The seed fails until the model can hold a table that is no longer keyed.
+
 It was also right: seed 84 showed that a busy front lists records twice if they were published and handed into the row store between two of its snapshots.
 
 On a busy machine, with each patch compiled over one build, it found 11 of its 15 planted bugs. The false finds used up the time for `cache-collected-under-pin`, `edit-over-a-correction`, `graves-not-read`

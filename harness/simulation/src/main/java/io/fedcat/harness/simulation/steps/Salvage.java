@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,9 +37,6 @@ final class Salvage {
         }
         if (!exit.succeeded() && exit.err().contains("--off', then this salvage again") && lacksADeadFile(world)) {
             world.operate("table upsert @ --off").require("ending the upserts");
-            if (lostDeadFiles(world).stream().allMatch(name -> name.endsWith(".graves"))) {
-                world.observer().expectRepeatedKeys();
-            }
             exit = world.operateAfterCrash(salvage);
         }
         if (!exit.succeeded() && exit.err().contains("lost dead file") && lacksADeadFile(world)) {
@@ -58,17 +54,10 @@ final class Salvage {
     }
 
     private static boolean lacksADeadFile(World world) {
-        return !lostDeadFiles(world).isEmpty();
-    }
-
-    private static List<String> lostDeadFiles(World world) {
         try (Stream<Path> files = Files.walk(world.dir())) {
             Set<String> names =
                     files.map(file -> String.valueOf(file.getFileName())).collect(Collectors.toSet());
-            return world.observer().table().edits().dead().stream()
-                    .map(file -> file.path())
-                    .filter(name -> !names.contains(name))
-                    .toList();
+            return world.observer().table().edits().dead().stream().anyMatch(file -> !names.contains(file.path()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -26,7 +26,6 @@ public final class Observer implements AutoCloseable {
     private final Stores stores = new Stores();
     private final Deque<PinnedCut> pinned = new ArrayDeque<>();
     private final Map<List<Object>, List<Row>> filesRead = new HashMap<>();
-    private boolean keysMayRepeat;
     private Sighting last = new Sighting(List.of());
 
     Observer(World world, FedcatClient client) {
@@ -52,11 +51,6 @@ public final class Observer implements AutoCloseable {
         return last;
     }
 
-    /** A table that is no longer keyed takes each further record as a row, which the model cannot hold. Only its export is then checked. */
-    public void expectRepeatedKeys() {
-        keysMayRepeat = true;
-    }
-
     void saved(Commit commit, @Nullable SimulatedProcess sender) {
         PinnedCut cut = client.cut(World.TABLE).join();
         world.log("saved version %s: %s"
@@ -68,9 +62,6 @@ public final class Observer implements AutoCloseable {
                                 .toList()));
         world.trace().remark(commit.changes().toString());
         world.trace().count("commits");
-        if (keysMayRepeat) {
-            return;
-        }
         pinned.add(cut);
         last = read(cut);
         world.model().saved(cut.version(), commit, sender, last);
