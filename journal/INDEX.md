@@ -222,6 +222,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [What a cut buys, against UNION ALL](runs/what-a-cut-buys.md) | 2027-01-08 | past |  |
+| [Following the shorter manual as a new user](runs/following-the-shorter-manual.md) | 2027-01-09 | past |  |
 
 ## Runs: testing
 
