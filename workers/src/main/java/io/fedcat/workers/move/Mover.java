@@ -100,6 +100,9 @@ public final class Mover extends Worker {
         try (Turn turn = taken.get()) {
             return move(turn, target).isEmpty();
         } finally {
+            if (pace != null) {
+                pace.noteReleased();
+            }
             if (leavesRowStore(table)) {
                 // A corrector that the seal has refused is waiting for these lanes; see MoverHold.
                 Patience.giveWay();

@@ -57,6 +57,11 @@ public final class Pace {
         return System.nanoTime() - idleUntilNanos < 0;
     }
 
+    /** Another mover may have found nothing to do only because these lanes were held. */
+    void noteReleased() {
+        noteIdle(Duration.ZERO);
+    }
+
     void noteIdle(Duration time) {
         idleUntilNanos = System.nanoTime() + time.toNanos();
     }
