@@ -51,6 +51,16 @@ public enum Segmenting {
         return positions >= positionsInLog;
     }
 
+    /** How many rows go to one lane of a row store at least: enough for a part in PostgreSQL, and for a cached file that is never merged. */
+    public long rowsInPortion() {
+        return this == ALWAYS ? 1 : 65_536;
+    }
+
+    /** Correctors wait while they are staged, which is done for all side by side. */
+    public int portionsInHandOff() {
+        return this == ALWAYS ? 2 : 16;
+    }
+
     /** Whether a correction of small files is to go the way of one of large files. In tests, every other does. */
     public boolean prefersPatch(long token) {
         return this == ALWAYS && token % 2 == 0;

@@ -123,6 +123,16 @@ final class Copy {
                 : ", without %s cached files that were unsigned or outdated,".formatted(passedOver);
     }
 
+    /** A copy of what was planned, and has not been copied by this one. */
+    Copy rest() {
+        Map<Integer, Long> ends = new HashMap<>();
+        copied.forEach(range -> ends.put(range.lane(), range.to()));
+        List<LaneRange> left = planned.stream()
+                .map(range -> range.onFrom(ends.getOrDefault(range.lane(), range.from())))
+                .toList();
+        return new Copy(turn, table, table.source(columns.source()), stores, store, left, onStop);
+    }
+
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */
     void abandonAt(Origin row, String reason) {
         MisfitException misfit = new MisfitException(columns.source(), row.lane(), row.position(), reason);

@@ -2,6 +2,9 @@ package io.fedcat.workers.move;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import io.fedcat.model.table.Source;
+import io.fedcat.workers.turn.Patience;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
@@ -25,6 +28,9 @@ final class IntoRows implements Target {
     /** Correctors wait while they are staged. They are held in memory, so a share of the {@link BatchMemory} bounds them too. */
     private static final long MAX_POSITIONS = 100_000;
 
+    /** After this no more files are read by one plan, so that a worker soon notices a stop, or a change to its table. */
+    private static final Duration LONGEST_RUN = Duration.ofSeconds(4);
+
     private final WorkerContext context;
     private final Route route;
 
@@ -46,18 +52,39 @@ final class IntoRows implements Target {
         }
     }
 
+    /** It makes one hand-off after another, each under a write claim of its own, and reads the next one's files meanwhile. */
     @Override
-    public Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan) {
-        try (BatchMemory share = BatchMemory.takeHalf()) {
-            Portions portions =
-                    Portions.read(context.stores(), copy.table(), copy.beginWith(plan), share, turn::noteProgress);
-            if (!portions.files().isEmpty()) {
-                copy.count(portions.files(), portions.rows());
-                return write(
-                        copy, portions.dealtTo(copy.table().source(route.to()).lanes()));
+    public Optional<Problem> receive(Turn turn, Copy first, CachedPlan plan) {
+        long began = System.nanoTime();
+        try (PortionReader reader = new PortionReader(context, first.table(), first.beginWith(plan))) {
+            for (Copy copy = first; ; copy = copy.rest()) {
+                try (Portions portions = reader.next()) {
+                    if (portions.files().isEmpty()) {
+                        break;
+                    }
+                    boolean goesOn = reader.hasUnread() && System.nanoTime() - began < LONGEST_RUN.toNanos();
+                    if (goesOn) {
+                        reader.readAhead(() -> checkLog(turn.table()));
+                    }
+                    copy.count(portions.files(), portions.rows());
+                    Optional<Problem> refusal =
+                            write(copy, portions.dealtTo(turn.table().source(route.to()).lanes()));
+                    if (refusal.isPresent() || copy.wasCutShort() || !goesOn) {
+                        return refusal;
+                    }
+                }
+                // The next rows are at hand, so other writers would get no gap.
+                Patience.giveWay();
             }
         }
-        return receive(turn, copy);
+        // After a hand-off, the portion may fit once it has the memory to itself.
+        return turn.savedVersion() > 0 ? Optional.empty() : receive(turn, first);
+    }
+
+    /** As the mover does before the first hand-off. */
+    private void checkLog(Table table) {
+        Source log = table.source(route.from());
+        context.stores().log(table, log).check(log.lanes());
     }
 
     private Optional<Problem> write(Copy copy, Map<Integer, List<Batch>> rowsByLane) {
