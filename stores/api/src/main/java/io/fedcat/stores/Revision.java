@@ -93,6 +93,23 @@ public record Revision(
                 .toList();
     }
 
+    /** The batches of {@link #appended}, at the positions that they take. */
+    public List<Batch> appendedInPlace() {
+        List<Batch> placed = new ArrayList<>();
+        long position = firstAppended();
+        for (Batch batch : appended) {
+            long first = position;
+            placed.add(batch.withPositions(row -> first + row));
+            position += batch.size();
+        }
+        return placed;
+    }
+
+    /** Whether those are all that it writes. */
+    public boolean onlyAppends() {
+        return rows.isEmpty() && deleted.isEmpty() && updated.isEmpty();
+    }
+
     /** The position of the first row of {@link #appended}. */
     public long firstAppended() {
         return rows.stream().mapToLong(row -> row.position() + 1).reduce(end, Math::max);

@@ -1,5 +1,6 @@
 package io.fedcat.workers.turn;
 
+import io.fedcat.stores.cache.EarlyFiles;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.ClaimKind;
@@ -228,12 +229,26 @@ public final class RowWriter implements AutoCloseable {
             checked = true;
         }
         boolean caches = isWorthCaching(revisions, columns);
+        try (EarlyFiles early = caches ? stores.cache(table).encodeEarly(table, source, revisions) : EarlyFiles.none()) {
+            Optional<List<StagedRows>> written = stageInStore(revisions, columns, caches);
+            if (caches && written.isPresent()) {
+                stores.cache(table)
+                        .offer(table, source, written.get(), early, context.segmenting().prefersPatch(turn.token()));
+            }
+        }
+        return revisions.stream()
+                .map(next -> new LaneRange(next.lane(), next.end(), next.newEnd(), next.base()))
+                .toList();
+    }
+
+    /** Gives the rows that were written, if they are wanted and could all be held. */
+    private Optional<List<StagedRows>> stageInStore(List<Revision> revisions, Projection columns, boolean wanted) {
         AtomicLong room = new AtomicLong(MOST_CACHED_BYTES);
         List<Optional<StagedRows>> written = EachLane.map(
                 revisions,
                 next -> {
                     Optional<List<Batch>> rows =
-                            store.stage(next, columns, bytes -> caches && room.addAndGet(-bytes) >= 0);
+                            store.stage(next, columns, bytes -> wanted && room.addAndGet(-bytes) >= 0);
                     staged.put(next.lane(), next.number());
                     return rows.map(all -> new StagedRows(next, all));
                 },
@@ -242,17 +257,8 @@ public final class RowWriter implements AutoCloseable {
             // Any other staging finds its base in the same transaction. This one succeeds on any disk.
             requireSameStore();
         }
-        if (caches && written.stream().allMatch(Optional::isPresent)) {
-            stores.cache(table)
-                    .offer(
-                            table,
-                            source,
-                            written.stream().flatMap(Optional::stream).toList(),
-                            context.segmenting().prefersPatch(turn.token()));
-        }
-        return revisions.stream()
-                .map(next -> new LaneRange(next.lane(), next.end(), next.newEnd(), next.base()))
-                .toList();
+        return Optional.of(written.stream().flatMap(Optional::stream).toList())
+                .filter(all -> all.size() == revisions.size());
     }
 
     private boolean isWorthCaching(List<Revision> revisions, Projection columns) {

@@ -37,6 +37,17 @@ public interface CacheDirectory {
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read);
 
+    /** Rows that have been encoded. Nothing of them is signed, or can be read, unless they are saved. */
+    interface Unsaved extends AutoCloseable {
+        CachedFile save();
+
+        @Override
+        void close();
+    }
+
+    /** The first half of a {@link #write} that copies nothing. */
+    Unsaved encode(long version, Projection columns, List<LaneRange> fresh, Function<LaneRange, BatchReader> read);
+
     /** The same as {@link #write} for a caller who is waiting. The file is larger, and {@code read} may be asked twice for a range. */
     CachedFile writeQuickly(
             long version,

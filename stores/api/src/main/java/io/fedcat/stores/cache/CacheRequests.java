@@ -22,6 +22,10 @@ final class CacheRequests {
         this.threads = threads;
     }
 
+    boolean isSilent() {
+        return !overdue.isDone();
+    }
+
     /**
      * @param discard is given a result that comes too late
      * @throws StoreException if the store fails, or does not answer in time
@@ -32,7 +36,7 @@ final class CacheRequests {
 
     /** @param goesOn whether to wait as long again */
     <T> T await(Supplier<T> request, Duration patience, Consumer<T> discard, BooleanSupplier goesOn) {
-        if (!overdue.isDone()) {
+        if (isSilent()) {
             throw new StoreException("the cache's store has still not answered");
         }
         CompletableFuture<T> reply = CompletableFuture.supplyAsync(request, threads);

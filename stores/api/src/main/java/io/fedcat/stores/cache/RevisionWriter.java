@@ -1,5 +1,8 @@
 package io.fedcat.stores.cache;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import io.fedcat.stores.cache.CacheDirectory.Unsaved;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
@@ -58,14 +61,22 @@ final class RevisionWriter {
         }
     }
 
-    void write(boolean prefersPatch, Effort effort) {
+    /** Begins to encode the new rows, for the {@link EarlyFiles} of a later writer. */
+    Map<List<LaneRange>, CompletableFuture<Unsaved>> encodeAdded(Effort effort) {
+        return filesOfAdded().stream()
+                .collect(Collectors.toMap(
+                        ranges -> ranges,
+                        ranges -> CompletableFuture.supplyAsync(() -> effort.doing(() -> encode(ranges)), WRITERS)));
+    }
+
+    void write(EarlyFiles early, boolean prefersPatch) {
         long began = System.nanoTime();
-        List<LaneRange> added = lanes.values().stream().map(StagedRows::added).toList();
+        Effort effort = early.effort();
         List<CompletableFuture<Chunk>> files = new ArrayList<>();
-        new LaneRanges(added)
-                .batches(RenderPlan.MAX_POSITIONS)
-                .forEach(ranges -> files.add(
-                        CompletableFuture.supplyAsync(() -> effort.doing(() -> writeAdded(ranges)), WRITERS)));
+        for (List<LaneRange> ranges : filesOfAdded()) {
+            Optional<Unsaved> encoded = early.take(ranges);
+            files.add(CompletableFuture.supplyAsync(() -> effort.doing(() -> writeAdded(ranges, encoded)), WRITERS));
+        }
         forCorrections(prefersPatch)
                 .forEach(file -> files.add(CompletableFuture.supplyAsync(() -> effort.doing(file), WRITERS)));
         RevisionHead head =
@@ -123,11 +134,21 @@ final class RevisionWriter {
                 file, schema, use.ranges().stream().map(this::afterCommit).toList());
     }
 
+    private List<List<LaneRange>> filesOfAdded() {
+        return new LaneRanges(lanes.values().stream().map(StagedRows::added).toList())
+                .batches(RenderPlan.MAX_POSITIONS);
+    }
+
+    private Chunk writeAdded(List<LaneRange> ranges, Optional<Unsaved> encoded) {
+        try (Unsaved file = encoded.orElseGet(() -> encode(ranges))) {
+            return new Chunk(file.save(), schema, ranges);
+        }
+    }
+
     /** Only new rows get a voucher. If they are never committed, the store shows later ones in their place, but not so for a correction. */
-    private Chunk writeAdded(List<LaneRange> ranges) {
+    private Unsaved encode(List<LaneRange> ranges) {
         CacheDirectory files = hasLevel13() ? directory.vouching(schema.identity(), source.kind()) : directory;
-        return new Chunk(
-                files.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges)), schema, ranges);
+        return files.encode(table.changedAt(), columns, ranges, stagedWithin(ranges));
     }
 
     private Function<LaneRange, BatchReader> stagedWithin(List<LaneRange> ranges) {

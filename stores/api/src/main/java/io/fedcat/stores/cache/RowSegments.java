@@ -1,5 +1,8 @@
 package io.fedcat.stores.cache;
 
+import java.util.concurrent.CompletableFuture;
+import io.fedcat.stores.Revision;
+import java.util.function.Supplier;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -53,15 +56,34 @@ final class RowSegments {
                 .busy;
     }
 
-    void offer(Table table, Source rows, List<StagedRows> staged, boolean prefersPatch) {
-        if (System.nanoTime() - failedAtNanos < REST.toNanos()) {
-            return;
+    EarlyFiles encodeEarly(Table table, Source rows, List<Revision> revisions) {
+        if (isResting() || requests.isSilent() || !revisions.stream().allMatch(Revision::onlyAppends)) {
+            return EarlyFiles.none();
         }
         Effort effort = new Effort();
+        Supplier<List<StagedRows>> expected = () -> revisions.stream()
+                .map(next -> new StagedRows(next, next.appendedInPlace()))
+                .toList();
+        return new EarlyFiles(
+                effort,
+                CompletableFuture.supplyAsync(
+                        () -> new RevisionWriter(cache, table, rows, expected.get()).encodeAdded(effort),
+                        TableCache.UPKEEP));
+    }
+
+    private boolean isResting() {
+        return System.nanoTime() - failedAtNanos < REST.toNanos();
+    }
+
+    void offer(Table table, Source rows, List<StagedRows> staged, EarlyFiles early, boolean prefersPatch) {
+        if (isResting()) {
+            return;
+        }
+        Effort effort = early.effort();
         try {
             requests.await(
                     () -> effort.doing(() -> {
-                        new RevisionWriter(cache, table, rows, staged).write(prefersPatch, effort);
+                        new RevisionWriter(cache, table, rows, staged).write(early, prefersPatch);
                         return true;
                     }),
                     Effort.LOOK_EVERY,

@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.stores.Revision;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
@@ -172,8 +173,13 @@ public final class TableCache {
      * @param table the cut that the revisions are built on, and whose columns their rows have
      * @param prefersPatch whether corrected rows go into a patch even if their files are small
      */
-    public void offer(Table table, Source rows, List<StagedRows> staged, boolean prefersPatch) {
-        rowSegments.offer(table, rows, staged, prefersPatch);
+    public void offer(Table table, Source rows, List<StagedRows> staged, EarlyFiles early, boolean prefersPatch) {
+        rowSegments.offer(table, rows, staged, early, prefersPatch);
+    }
+
+    /** Begins the files for an {@link #offer}, if their rows are known before the staging. It neither waits nor fails. */
+    public EarlyFiles encodeEarly(Table table, Source rows, List<Revision> revisions) {
+        return rowSegments.encodeEarly(table, rows, revisions);
     }
 
     /** Whether even a small write to a row store should be {@linkplain #offer offered}. */

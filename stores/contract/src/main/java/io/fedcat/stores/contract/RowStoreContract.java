@@ -3,6 +3,7 @@ package io.fedcat.stores.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.util.ArrayDeque;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
@@ -701,6 +702,18 @@ public abstract class RowStoreContract extends StoreContract {
         assertThat(read(2, 5, 2))
                 .containsExactly(
                         row(70, "a").at(2), row(71, "a").at(3), row(5, "b").at(4));
+    }
+
+    /** A writer encodes its cached files from those during the staging. */
+    @Test
+    void appendedRowsAreReadAsTheirRevisionPlacesThem() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        Revision next = appending(2, 2, 1, rows(70, 2170, "a\0\1 é"), events, FormatLevel.NEWEST);
+
+        store.stage(next, events.all());
+
+        BatchReader placed = new ArrayDeque<>(next.appendedInPlace())::poll;
+        assertThat(read(2, 2102, 2)).hasSize(2100).isEqualTo(placed.rows().toList());
     }
 
     @Test

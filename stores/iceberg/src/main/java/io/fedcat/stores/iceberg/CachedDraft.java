@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import java.util.function.Function;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -20,11 +21,12 @@ import java.util.Optional;
 import org.apache.iceberg.io.FileIO;
 
 /** A cached file on its way to the store. It keeps track of whether all of its rows can be vouched for. */
-final class CachedDraft implements AutoCloseable {
+final class CachedDraft implements CacheDirectory.Unsaved {
     /** @param schema see {@link Voucher#schema} */
     record Vouching(Signers signers, String schema, SourceKind kind) {}
 
     private final FileIO io;
+    private final Projection columns;
     private final List<FileField> fields;
     private final Draft draft;
     private final List<LaneRange> vouched = new ArrayList<>();
@@ -33,6 +35,7 @@ final class CachedDraft implements AutoCloseable {
     /** @param prefix of the file's name */
     CachedDraft(FileIO io, Projection columns, String path, String prefix, Optional<Vouching> wanted) {
         this.io = io;
+        this.columns = columns;
         this.fields = FileField.ofCached(columns);
         this.draft = new Draft(io, fields, path);
         this.vouching = wanted;
@@ -45,6 +48,14 @@ final class CachedDraft implements AutoCloseable {
     Draft forFresh(List<LaneRange> ranges) {
         vouched.addAll(ranges);
         return draft;
+    }
+
+    /** Adds the file's last rows, from their own store. */
+    void encodeFresh(List<LaneRange> ranges, Function<LaneRange, BatchReader> read) {
+        try (BatchReader rows = CachedRows.fresh(ranges, read)) {
+            forFresh(ranges).addAll(rows);
+        }
+        draft.endGroup();
     }
 
     /** @throws DamagedCacheException if the file is gone or damaged */
@@ -81,8 +92,9 @@ final class CachedDraft implements AutoCloseable {
         });
     }
 
-    org.apache.iceberg.DataFile save() {
-        return draft.save();
+    @Override
+    public CachedFile save() {
+        return IcebergCache.cached(draft.save(), columns);
     }
 
     @Override

@@ -122,15 +122,20 @@ final class IcebergCache implements CacheDirectory {
             List<Selection> copied,
             List<LaneRange> fresh,
             Function<LaneRange, BatchReader> read) {
-        boolean sorted = vouching.isPresent()
-                && copied.isEmpty()
-                && new LaneRanges(fresh).toList().equals(fresh);
-        return write(version, sorted ? SORTED : "", columns, draft -> {
+        return write(version, copied.isEmpty() ? noteFor(fresh) : "", columns, draft -> {
             copied.forEach(draft::add);
-            try (BatchReader rows = CachedRows.fresh(fresh, read)) {
-                draft.forFresh(fresh).addAll(rows);
-            }
+            draft.encodeFresh(fresh, read);
         });
+    }
+
+    @Override
+    public Unsaved encode(
+            long version, Projection columns, List<LaneRange> fresh, Function<LaneRange, BatchReader> read) {
+        return draft(version, noteFor(fresh), columns, draft -> draft.encodeFresh(fresh, read));
+    }
+
+    private String noteFor(List<LaneRange> fresh) {
+        return vouching.isPresent() && new LaneRanges(fresh).toList().equals(fresh) ? SORTED : "";
     }
 
     @Override
@@ -151,10 +156,20 @@ final class IcebergCache implements CacheDirectory {
     }
 
     private CachedFile write(long version, String note, Projection columns, Consumer<CachedDraft> addRows) {
-        try (CachedDraft draft =
-                new CachedDraft(io, columns, newPath(files, version, note + ".parquet"), prefix(version), vouching)) {
+        try (Unsaved draft = draft(version, note, columns, addRows)) {
+            return draft.save();
+        }
+    }
+
+    private Unsaved draft(long version, String note, Projection columns, Consumer<CachedDraft> addRows) {
+        CachedDraft draft =
+                new CachedDraft(io, columns, newPath(files, version, note + ".parquet"), prefix(version), vouching);
+        try {
             addRows.accept(draft);
-            return cached(draft.save(), columns);
+            return draft;
+        } catch (RuntimeException | Error e) {
+            draft.close();
+            throw e;
         }
     }
 

@@ -309,12 +309,10 @@ final class Stagings {
     }
 
     private static void addBatches(Revision next, Adder adder, WrittenRows written) throws SQLException {
-        long position = next.firstAppended();
-        for (Batch batch : next.appended()) {
-            long first = position;
-            written.add(batch.withPositions(row -> first + row), 0);
+        for (Batch batch : next.appendedInPlace()) {
+            written.add(batch, 0);
             for (int row = 0; row < batch.size(); row++) {
-                adder.add(batch, row, position++);
+                adder.add(batch, row, batch.position(row));
             }
         }
     }

@@ -230,7 +230,8 @@ public final class Draft implements AutoCloseable {
         return Math.max(COPIED_ROWS / 8, Math.min(COPIED_ROWS, COPIED_VALUES / leaves.size()));
     }
 
-    private void endGroup() {
+    /** Encodes the rows that are waiting. */
+    public void endGroup() {
         if (waitingRows > 0) {
             addGroup(
                     waitingRows,
