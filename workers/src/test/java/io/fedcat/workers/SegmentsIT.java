@@ -198,9 +198,9 @@ class SegmentsIT extends OnOneTable {
 
         assertThat(steps.of(Step.COPIED))
                 .extracting(Event::detail)
-                .containsExactly("300 rows from the cache to 'rows'");
+                .containsExactly("200 rows from the cache to 'rows'", "100 rows from the cache to 'rows'");
         assertThat(extended.written()).isEmpty();
-        assertThat(extended.cover().files()).extracting(CachedFile::rows).containsExactlyInAnyOrder(300L, 40L);
+        assertThat(extended.cover().files()).extracting(CachedFile::rows).containsExactlyInAnyOrder(200L, 100L, 40L);
         shipments.assertExact();
         shipments.collect();
     }

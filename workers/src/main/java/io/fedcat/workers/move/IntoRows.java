@@ -2,12 +2,10 @@ package io.fedcat.workers.move;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import io.fedcat.model.table.Source;
-import io.fedcat.workers.turn.Patience;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.row.Batch;
@@ -15,8 +13,12 @@ import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.Turn;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +35,12 @@ final class IntoRows implements Target {
 
     private final WorkerContext context;
     private final Route route;
+    private final InstantSource clock;
 
-    IntoRows(WorkerContext context, Route route) {
+    IntoRows(WorkerContext context, Route route, InstantSource clock) {
         this.context = context;
         this.route = route;
+        this.clock = clock;
     }
 
     @Override
@@ -55,20 +59,21 @@ final class IntoRows implements Target {
     /** It makes one hand-off after another, each under a write claim of its own, and reads the next one's files meanwhile. */
     @Override
     public Optional<Problem> receive(Turn turn, Copy first, CachedPlan plan) {
-        long began = System.nanoTime();
+        Instant until = clock.instant().plus(LONGEST_RUN);
         try (PortionReader reader = new PortionReader(context, first.table(), first.beginWith(plan))) {
             for (Copy copy = first; ; copy = copy.rest()) {
                 try (Portions portions = reader.next()) {
                     if (portions.files().isEmpty()) {
                         break;
                     }
-                    boolean goesOn = reader.hasUnread() && System.nanoTime() - began < LONGEST_RUN.toNanos();
+                    boolean goesOn = reader.hasUnread() && clock.instant().isBefore(until);
                     if (goesOn) {
                         reader.readAhead(() -> checkLog(turn.table()));
                     }
                     copy.count(portions.files(), portions.rows());
-                    Optional<Problem> refusal =
-                            write(copy, portions.dealtTo(turn.table().source(route.to()).lanes()));
+                    Optional<Problem> refusal = write(
+                            copy,
+                            portions.dealtTo(turn.table().source(route.to()).lanes()));
                     if (refusal.isPresent() || copy.wasCutShort() || !goesOn) {
                         return refusal;
                     }

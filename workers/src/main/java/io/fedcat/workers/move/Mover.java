@@ -85,7 +85,7 @@ public final class Mover extends Worker {
     @Override
     public boolean round() {
         Table table = catalog.table();
-        Target target = Target.of(context, table, route);
+        Target target = Target.of(context, table, route, clock);
         stopped = stoppedLanes.advice(table, table.source(route.from()));
         stoppedLanes.wakeRested();
         Optional<LaneSet> block = pace != null && pace.isIdle() ? Optional.empty() : freeAndDue(table, target);

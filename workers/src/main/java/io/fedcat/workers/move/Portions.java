@@ -1,24 +1,14 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.table.LaneBounds;
-import io.fedcat.model.table.Source;
-import io.fedcat.model.table.Table;
-import io.fedcat.stores.EachLane;
-import io.fedcat.stores.Stores;
-import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
-import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
-import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**

@@ -5,6 +5,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.Turn;
+import java.time.InstantSource;
 import java.util.Optional;
 
 /** The writing side of a hand-off. */
@@ -22,11 +23,11 @@ interface Target {
      */
     Optional<Problem> receive(Turn turn, Copy copy, CachedPlan plan);
 
-    static Target of(WorkerContext context, Table table, Route route) {
+    static Target of(WorkerContext context, Table table, Route route, InstantSource clock) {
         route.requireIn(table);
         context.stores().ownLocations().require(table, table.source(route.to()));
         return table.source(route.to()).kind() == SourceKind.FILES
                 ? new IntoFiles(context, table, route)
-                : new IntoRows(context, route);
+                : new IntoRows(context, route, clock);
     }
 }

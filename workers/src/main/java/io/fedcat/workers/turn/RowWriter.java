@@ -1,6 +1,5 @@
 package io.fedcat.workers.turn;
 
-import io.fedcat.stores.cache.EarlyFiles;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.ClaimKind;
@@ -15,6 +14,7 @@ import io.fedcat.stores.EachLane;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.EarlyFiles;
 import io.fedcat.stores.cache.StagedRows;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
@@ -229,11 +229,17 @@ public final class RowWriter implements AutoCloseable {
             checked = true;
         }
         boolean caches = isWorthCaching(revisions, columns);
-        try (EarlyFiles early = caches ? stores.cache(table).encodeEarly(table, source, revisions) : EarlyFiles.none()) {
+        try (EarlyFiles early =
+                caches ? stores.cache(table).encodeEarly(table, source, revisions) : EarlyFiles.none()) {
             Optional<List<StagedRows>> written = stageInStore(revisions, columns, caches);
             if (caches && written.isPresent()) {
                 stores.cache(table)
-                        .offer(table, source, written.get(), early, context.segmenting().prefersPatch(turn.token()));
+                        .offer(
+                                table,
+                                source,
+                                written.get(),
+                                early,
+                                context.segmenting().prefersPatch(turn.token()));
             }
         }
         return revisions.stream()

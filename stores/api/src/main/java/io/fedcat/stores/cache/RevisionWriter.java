@@ -1,13 +1,11 @@
 package io.fedcat.stores.cache;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import io.fedcat.stores.cache.CacheDirectory.Unsaved;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Revision;
+import io.fedcat.stores.cache.CacheDirectory.Unsaved;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
@@ -16,12 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Puts one write of a row store into the cache before its commit: the new rows as segments, the corrected rows in replacements of

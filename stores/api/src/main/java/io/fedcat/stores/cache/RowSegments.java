@@ -1,16 +1,16 @@
 package io.fedcat.stores.cache;
 
-import java.util.concurrent.CompletableFuture;
-import io.fedcat.stores.Revision;
-import java.util.function.Supplier;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Revision;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Decides when a process's writes to a table's row stores go into the cache, which must never hold them up for long. It is safe for any thread. */

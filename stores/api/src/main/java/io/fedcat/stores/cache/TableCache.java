@@ -1,11 +1,11 @@
 package io.fedcat.stores.cache;
 
-import io.fedcat.stores.Revision;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Revision;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import java.util.function.Function;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -18,6 +17,7 @@ import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.iceberg.io.FileIO;
 
 /** A cached file on its way to the store. It keeps track of whether all of its rows can be vouched for. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Records keep arriving while one publisher writes segments, so that its heads list several. A renderer may follow closely enough to
- * merge them, and a mover to hand them off.
+ * merge them, and a mover to hand them off. Into a row store that takes several hand-offs under one claim.
  */
 final class BusyLog implements Step {
 
@@ -34,7 +34,9 @@ final class BusyLog implements Step {
                 .toList();
         boolean renders = world.dice().oneIn(2);
         boolean moves = world.dice().oneIn(2);
-        Route route = Route.of(log.name(), world.source(SourceKind.FILES)).every(Duration.ZERO);
+        String files = world.source(SourceKind.FILES);
+        String to = world.isKeyed() ? files : world.dice().oneOf(files, world.source(SourceKind.ROWS));
+        Route route = Route.of(log.name(), to).every(Duration.ZERO);
         world.start("busy-publisher", job -> {
             WorkerContext context = job.context().withSegmenting(Segmenting.ALWAYS);
             try (Publisher publisher = new Publisher(context, log.name(), Duration.ZERO)) {
