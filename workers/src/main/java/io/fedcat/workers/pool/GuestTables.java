@@ -11,6 +11,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.workers.publish.BriefClaims;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -43,14 +44,16 @@ final class GuestTables {
 
     private final FedcatClient client;
     private final Takeovers takeovers;
+    private final BriefClaims brief;
     private final Function<Table, PooledTable> create;
     private final Map<TableName, PooledTable> guests = new HashMap<>();
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private final Map<TableName, Long> dueAtNanos = new HashMap<>();
 
-    GuestTables(FedcatClient client, Takeovers takeovers, Function<Table, PooledTable> create) {
+    GuestTables(FedcatClient client, Takeovers takeovers, BriefClaims brief, Function<Table, PooledTable> create) {
         this.client = client;
         this.takeovers = takeovers;
+        this.brief = brief;
         this.create = create;
     }
 
@@ -98,6 +101,10 @@ final class GuestTables {
         guests.put(table, pooled);
     }
 
+    boolean isEmpty() {
+        return guests.isEmpty();
+    }
+
     boolean has(TableName table) {
         return guests.containsKey(table);
     }
@@ -142,7 +149,7 @@ final class GuestTables {
         }
         probes.remove(table.name());
         guests.put(table.name(), guest);
-        guest.run(table.schema().id(), JobPlan.ofPublishers(table));
+        guest.run(table.schema().id(), JobPlan.ofPublishers(table, brief));
         guest.replaceLostJobs();
     }
 

@@ -33,6 +33,11 @@ enum JobKind {
         return this == FOLD || this == RENDER || this == COLLECT;
     }
 
+    /** For how many seconds at most its queue stands still to pay for long rounds. New events are hidden while publishers do. */
+    double longestRestSeconds() {
+        return this == PUBLISH ? 0.25 : Double.POSITIVE_INFINITY;
+    }
+
     /** How many cores the rounds may keep busy, on average. */
     double cores(int cores) {
         return share * cores;

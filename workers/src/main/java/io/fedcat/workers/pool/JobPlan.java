@@ -15,6 +15,7 @@ import io.fedcat.workers.inspect.Inspector;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Pace;
 import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.BriefClaims;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.render.Renderer;
 import java.nio.file.Path;
@@ -38,13 +39,13 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
 
     private static final int MAX_BLOCKS = 16;
 
-    static List<JobPlan> of(Table table, int cores, @Nullable Path inbox) {
+    static List<JobPlan> of(Table table, int cores, @Nullable Path inbox, BriefClaims brief) {
         List<String> locations = table.sources().stream().map(Source::location).toList();
         List<JobPlan> plans = new ArrayList<>();
         for (Source source : table.sources()) {
             String name = source.name();
             if (source.kind() == SourceKind.LOG) {
-                plans.add(publisher(source));
+                plans.add(publisher(source, brief));
             } else if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
                 plans.add(new JobPlan(
                         "folder of '" + name + "'",
@@ -94,20 +95,20 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
     }
 
     /** All that a pool runs for another pool's table. */
-    static List<JobPlan> ofPublishers(Table table) {
+    static List<JobPlan> ofPublishers(Table table, BriefClaims brief) {
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
-                .map(JobPlan::publisher)
+                .map(log -> publisher(log, brief))
                 .toList();
     }
 
-    private static JobPlan publisher(Source log) {
+    private static JobPlan publisher(Source log, BriefClaims brief) {
         String name = log.name();
         return new JobPlan(
                 "publisher of '" + name + "'",
                 JobKind.PUBLISH,
                 List.of(log.location()),
-                context -> new Publisher(context, name, Publisher.DEFAULT_EVERY));
+                context -> Publisher.inPool(context, name, brief));
     }
 
     /** All that a dropped table still needs. */

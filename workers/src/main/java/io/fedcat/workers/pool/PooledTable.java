@@ -6,6 +6,7 @@ import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.inspect.Inspector;
+import io.fedcat.workers.publish.BriefClaims;
 import io.fedcat.workers.publish.Publisher;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class PooledTable {
     private final long id;
     private final WorkerContext context;
     private final Scheduler scheduler;
+    private final BriefClaims brief;
     private final Map<String, Started> byRole = new LinkedHashMap<>();
     private CompletableFuture<Void> cancelledJobsEnded = CompletableFuture.completedFuture(null);
     private final List<Job> lost = new ArrayList<>();
@@ -43,10 +45,11 @@ final class PooledTable {
     private long charge;
     private boolean declined;
 
-    PooledTable(long id, WorkerContext context, Scheduler scheduler) {
+    PooledTable(long id, WorkerContext context, Scheduler scheduler, BriefClaims brief) {
         this.id = id;
         this.context = context;
         this.scheduler = scheduler;
+        this.brief = brief;
     }
 
     long id() {
@@ -75,11 +78,22 @@ final class PooledTable {
         claim = null;
     }
 
-    /** Whether the pool should claim the table again, so that others begin or cease to help. */
-    boolean needsAnotherClaim() {
-        boolean wantsHelp =
-                jobs().anyMatch(job -> job.worker() instanceof Publisher publisher && publisher.wantsHelp());
-        return shared ? !wantsHelp && System.nanoTime() - heldAtNanos > SHARED_FOR_AT_LEAST.toNanos() : wantsHelp;
+    /** How the pool should hold the table now, so that others begin or cease to help, or take over in time. */
+    Tenure neededTenure() {
+        if (publishers().anyMatch(Publisher::wantsHelp)
+                || (shared && System.nanoTime() - heldAtNanos <= SHARED_FOR_AT_LEAST.toNanos())) {
+            return Tenure.shared(brief);
+        }
+        return Tenure.whole(publishers().anyMatch(Publisher::isActive) ? brief.ofActiveLog() : context.claimTtl());
+    }
+
+    boolean holds(Tenure tenure) {
+        return shared == tenure.byFirstLane()
+                && claimTtl().toMillis() == tenure.ttl().toMillis();
+    }
+
+    Duration claimTtl() {
+        return Duration.ofMillis(claim == null ? 0 : claim.claim().ttlMs());
     }
 
     boolean isShared() {
@@ -173,6 +187,10 @@ final class PooledTable {
     private void cancel(Job job) {
         scheduler.cancel(job);
         cancelledJobsEnded = CompletableFuture.allOf(cancelledJobsEnded, job.ended());
+    }
+
+    private Stream<Publisher> publishers() {
+        return jobs().map(Job::worker).filter(Publisher.class::isInstance).map(Publisher.class::cast);
     }
 
     private Stream<Job> jobs() {

@@ -67,6 +67,7 @@ final class Scheduler implements AutoCloseable {
         final int slots;
         final double cores;
         final boolean upkeep;
+        final double mostDebtNanos;
         final Queue<Waiting> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
         final Set<Round> running = new HashSet<>();
         int slotsTaken;
@@ -76,6 +77,7 @@ final class Scheduler implements AutoCloseable {
             this.slots = kind.slots(allCores);
             this.cores = kind.cores(allCores);
             this.upkeep = kind.isUpkeep();
+            this.mostDebtNanos = cores * kind.longestRestSeconds() * 1e9;
         }
 
         void startDue() {
@@ -102,6 +104,7 @@ final class Scheduler implements AutoCloseable {
             long used = Math.max(0, THREADS.getThreadCpuTime(round.threadId) - round.cpuNanos);
             round.cpuNanos += used;
             creditNanos -= (double) Math.min(used, Math.max(0, overlongNanos - round.computedNanos));
+            creditNanos = Math.max(creditNanos, -mostDebtNanos);
             round.computedNanos += used;
             return used;
         }

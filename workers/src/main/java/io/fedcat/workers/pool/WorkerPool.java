@@ -25,6 +25,7 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.publish.BriefClaims;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -62,8 +63,8 @@ public final class WorkerPool implements AutoCloseable {
     private static final Duration SEEK_OFFERS_EVERY = Duration.ofSeconds(5);
     private static final Duration RETRY_CLAIM_AFTER = Duration.ofSeconds(10);
 
-    /** For a heavy table. Without a renderer, its readers soon decode so much that they starve the publishers. */
-    private static final Duration BRIEF_CLAIM = Duration.ofSeconds(2);
+    /** For tables that fit a page. A dead pool's events stay hidden until another looks. */
+    private static final Duration LOOK_AT_FEW_EVERY = Duration.ofMillis(500);
 
     /** A worker may be killed at any line. Letting it finish only spares its successor the wait for its claim. */
     private static final Duration GRACE = Duration.ofSeconds(5);
@@ -84,6 +85,7 @@ public final class WorkerPool implements AutoCloseable {
     private final Scheduler scheduler = new Scheduler(cores);
     private final CountDownLatch stop = new CountDownLatch(1);
     private final CompletableFuture<Void> ended;
+    private final BriefClaims brief;
 
     // Only the pool's own thread uses what follows.
     private final Map<TableName, PooledTable> held = new HashMap<>();
@@ -94,13 +96,15 @@ public final class WorkerPool implements AutoCloseable {
     private final GuestTables guests;
     private long reportedAtNanos = System.nanoTime();
     private long soughtOffersAtNanos = System.nanoTime();
+    private long claimedAtNanos = System.nanoTime() - LOOK_EVERY.toNanos();
 
     private WorkerPool(FedcatClient client, StoreSettings settings, PoolOptions options) {
         this.client = client;
         this.settings = settings;
         this.options = options;
         this.takeovers = new Takeovers(settings);
-        this.guests = new GuestTables(client, takeovers, this::pooled);
+        this.brief = new BriefClaims(options.claimTtl());
+        this.guests = new GuestTables(client, takeovers, brief, this::pooled);
         this.name = options.name() + "-" + UUID.randomUUID().toString().substring(0, 6);
         this.ended = CompletableFuture.runAsync(this::run, task -> new Thread(task, "fedcat-pool").start());
     }
@@ -137,18 +141,19 @@ public final class WorkerPool implements AutoCloseable {
         try (scheduler) {
             Duration pause = Duration.ZERO;
             long lookAtNanos = System.nanoTime();
-            while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
+            while (!stopsWithin(pause)) {
                 if (System.nanoTime() - lookAtNanos < 0) {
                     report();
                     continue;
                 }
                 try {
                     long beganNanos = System.nanoTime();
-                    Listed found = list();
+                    Listing found = list();
                     Duration rest = found.tables().size() > FEW_TABLES
                             ? Duration.ofNanos(REST_PER_LISTING * (System.nanoTime() - beganNanos))
                             : Duration.ZERO;
-                    pause = look(found) ? Duration.ZERO : LOOK_EVERY;
+                    Duration usual = found.tables().size() > Limits.PAGE_SIZE ? LOOK_EVERY : LOOK_AT_FEW_EVERY;
+                    pause = look(found) ? Duration.ZERO : usual;
                     lookAtNanos = System.nanoTime() + (pause.isZero() ? 0 : rest.toNanos());
                 } catch (CatalogException e) {
                     LOG.warn("Could not list the tables, and goes on with those that it has: {}", e.getMessage());
@@ -167,8 +172,15 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    private boolean stopsWithin(Duration pause) throws InterruptedException {
+        long dueNanos = System.nanoTime() + pause.toNanos();
+        boolean stops = stop.await(pause.toNanos(), TimeUnit.NANOSECONDS);
+        brief.noteDelay(Duration.ofNanos(System.nanoTime() - dueNanos));
+        return stops;
+    }
+
     /** Brings the pool in line with the catalog. Returns whether more tables wait to be claimed. */
-    private boolean look(Listed found) {
+    private boolean look(Listing found) {
         Map<TableName, TableList.Entry> listed = found.tables();
         letGo(listed);
         dropped.collect(found.dropped());
@@ -178,18 +190,17 @@ public final class WorkerPool implements AutoCloseable {
         List<TableList.Entry> wanted = wanted(listed);
         List<TableList.Entry> free =
                 wanted.stream().filter(table -> table.pool() == null).toList();
-        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
-        free.stream()
-                .limit(Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000))
-                .forEach(table ->
-                        attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name()))));
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts =
+                claim(free, Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000));
         boolean more = free.size() > attempts.size();
         takeOver(wanted, attempts);
         held.forEach((table, pooled) -> {
-            if (pooled.needsAnotherClaim() && !refusedAtNanos.containsKey(table)) {
-                attempts.put(
-                        table,
-                        acquire(definitionOf(Objects.requireNonNull(listed.get(table))), true, !pooled.isShared()));
+            Tenure needed = pooled.neededTenure();
+            if (!pooled.holds(needed) && !refusedAtNanos.containsKey(table)) {
+                TableList.Entry entry = Objects.requireNonNull(listed.get(table));
+                if (entry.pool() != null) {
+                    attempts.put(table, acquire(definitionOf(entry), true, needed));
+                }
             }
         });
         attempts.forEach(this::adopt);
@@ -199,10 +210,27 @@ public final class WorkerPool implements AutoCloseable {
         return more;
     }
 
+    private Map<TableName, CompletableFuture<Optional<Acquired>>> claim(List<TableList.Entry> free, int most) {
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
+        for (TableList.Entry table : free.subList(0, Math.min(most, free.size()))) {
+            attempts.put(table.name(), acquire(definitionOf(table), false, firstTenureOf(table.name())));
+            claimedAtNanos = System.nanoTime();
+        }
+        return attempts;
+    }
+
+    private Tenure firstTenureOf(TableName table) {
+        return guests.has(table) ? Tenure.shared(brief) : Tenure.whole(options.claimTtl());
+    }
+
+    private boolean mayClaim(TableList.Entry table) {
+        return table.sources() > 0 && !refusedAtNanos.containsKey(table.name());
+    }
+
     /** The tables that would even out the pools, and those that are stuck in other pools. */
     private List<TableList.Entry> wanted(Map<TableName, TableList.Entry> listed) {
         List<TableList.Entry> candidates = listed.values().stream()
-                .filter(table -> table.sources() > 0 && !refusedAtNanos.containsKey(table.name()))
+                .filter(this::mayClaim)
                 .filter(table -> !isAnothers(table) || takeovers.mayTry(table.name()))
                 .toList();
         Set<TableName> offered = candidates.stream().anyMatch(this::isAnothers) ? offered() : Set.of();
@@ -229,7 +257,7 @@ public final class WorkerPool implements AutoCloseable {
                                 LaneBudget.chargeOf(probe.join()), probe.join().id(), held.values())) {
                     refusedAtNanos.put(table, System.nanoTime());
                 } else if (!held.containsKey(table) && !attempts.containsKey(table)) {
-                    attempts.put(table, acquire(probe, true, guests.has(table)));
+                    attempts.put(table, acquire(probe, true, firstTenureOf(table)));
                 }
             });
             probes.clear();
@@ -263,40 +291,53 @@ public final class WorkerPool implements AutoCloseable {
         return offered;
     }
 
-    private record Listed(Map<TableName, TableList.Entry> tables, Set<TableList.Dropped> dropped) {}
+    private Listing list() {
+        // The first request also connects, which says nothing of later ones.
+        boolean hasClaims = !held.isEmpty() || !guests.isEmpty();
+        Listing found = Listing.read(client, options.tables(), this::whileListing);
+        brief.noteDelay(hasClaims ? found.longestWait() : Duration.ZERO);
+        brief.setOnlyIfHeavy(found.tables().size() > FEW_TABLES);
+        return found;
+    }
 
-    private Listed list() {
-        Set<TableList.Dropped> waiting = new HashSet<>();
-        Map<TableName, TableList.Entry> listed = new HashMap<>();
-        for (TablePattern pattern : options.tables()) {
-            TableName after = null;
-            TableList page;
-            do {
-                page = await(client.tables(pattern.namespace(), after, Limits.PAGE_SIZE));
-                for (TableList.Entry table : page.tables()) {
-                    after = table.name();
-                    if (pattern.matches(table.name())) {
-                        listed.put(table.name(), table);
-                    }
-                }
-            } while (page.more());
-            page.dropped().stream()
-                    .filter(table -> pattern.matches(table.name()))
-                    .forEach(waiting::add);
+    /** Listing a large catalog takes long, so the pool takes free tables meanwhile, and goes on reporting. */
+    private List<TableList.Entry> whileListing(List<TableList.Entry> page) {
+        report();
+        if (System.nanoTime() - claimedAtNanos < LOOK_EVERY.toNanos()) {
+            return page;
         }
-        return new Listed(listed, waiting);
+        List<TableList.Entry> free = page.stream()
+                .filter(table -> table.pool() == null && mayClaim(table) && !held.containsKey(table.name()))
+                .toList();
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts =
+                claim(Balancer.toClaim(name, free), MAX_CLAIMS_PER_LOOK);
+        attempts.forEach(this::adopt);
+        return page.stream()
+                .map(table ->
+                        attempts.containsKey(table.name()) && held.containsKey(table.name()) ? asOwn(table) : table)
+                .toList();
+    }
+
+    private TableList.Entry asOwn(TableList.Entry table) {
+        return new TableList.Entry(
+                table.name(), table.id(), table.changedAt(), table.schemaId(), table.columns(), table.sources(), name);
     }
 
     private void letGo(Map<TableName, TableList.Entry> listed) {
         for (TableName table : List.copyOf(held.keySet())) {
             TableList.Entry now = listed.get(table);
             PooledTable pooled = Objects.requireNonNull(held.get(table));
+            if (now != null && now.pool() == null && now.schemaId() == pooled.schemaId()) {
+                brief.noteDelay(pooled.claimTtl());
+            }
             if (now == null) {
                 LOG.info("{} was dropped. Its stores are freed once no cut of it is pinned", table);
                 held.remove(table).stop();
             } else if (now.id() == pooled.id() && pooled.isShared() && !pooled.isStuck() && !name.equals(now.pool())) {
                 LOG.info("Only publishes {} for now, since its pool claim has ended", table);
                 guests.demote(table, held.remove(table));
+            } else if (now.id() == pooled.id() && now.pool() == null && mayClaim(now) && !pooled.isStuck()) {
+                LOG.debug("Keeps the workers of {} while it claims that again", table);
             } else if (now.id() != pooled.id() || !name.equals(now.pool())) {
                 LOG.info("Gives up {}, whose pool claim has ended", table);
                 if (pooled.isStuck()) {
@@ -338,10 +379,11 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Gives nothing if another pool was quicker. A free table is claimed by its first lane if publishers have seats in the others. */
     private CompletableFuture<Optional<Acquired>> acquire(
-            CompletableFuture<Table> definition, boolean takeOver, boolean byFirstLane) {
+            CompletableFuture<Table> definition, boolean takeOver, Tenure tenure) {
         return definition.thenCompose(table -> {
             Source first = table.sources().get(0);
             boolean hasSeats = first.kind() == SourceKind.LOG;
+            boolean byFirstLane = tenure.byFirstLane();
             LaneSet lanes = byFirstLane && hasSeats ? LaneSet.of(0) : LaneSet.NONE;
             return client.submit(new AcquireClaim(
                             table.name(),
@@ -349,14 +391,12 @@ public final class WorkerPool implements AutoCloseable {
                             ClaimKind.POOL,
                             lanes,
                             name,
-                            Math.min(
-                                    options.claimTtl().toMillis(),
-                                    byFirstLane && hasSeats ? BRIEF_CLAIM.toMillis() : Long.MAX_VALUE),
+                            tenure.ttl().toMillis(),
                             takeOver))
                     .thenCompose(outcome -> {
                         if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.CLAIM_HELD) {
                             return hasSeats && !byFirstLane
-                                    ? acquire(definition, false, true)
+                                    ? acquire(definition, false, Tenure.shared(brief))
                                     : completedFuture(Optional.empty());
                         }
                         HeldClaim claim = client.keepRenewed(outcome.orThrow().claim());
@@ -385,7 +425,7 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     private PooledTable pooled(Table table) {
-        return new PooledTable(table.id(), contextOf(table.name()), scheduler);
+        return new PooledTable(table.id(), contextOf(table.name()), scheduler, brief);
     }
 
     /** It has stores of its own, which its user must close. */
@@ -399,7 +439,7 @@ public final class WorkerPool implements AutoCloseable {
         long charge = LaneBudget.chargeOf(table);
         boolean admitted = LaneBudget.admits(charge, table.id(), held.values());
         pooled.setCharge(charge, admitted);
-        pooled.run(table.schema().id(), admitted ? JobPlan.of(table, cores, options.inbox()) : List.of());
+        pooled.run(table.schema().id(), admitted ? JobPlan.of(table, cores, options.inbox(), brief) : List.of());
     }
 
     /** A node that misses a report gets the next one, so nothing waits for the answers. */

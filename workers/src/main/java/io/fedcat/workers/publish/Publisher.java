@@ -3,6 +3,7 @@ package io.fedcat.workers.publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
@@ -20,26 +21,42 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
 
+    private static final Duration ACTIVE_FOR = Duration.ofMinutes(5);
+
     private final TableClient catalog;
     private final String source;
+    private final BriefClaims brief;
+    private final boolean pooled;
     private final Seats seats;
     private final Segments segments;
     private final Rehearsal rehearsal;
     private final Resolver resolver;
     private @Nullable Publishing publishing;
     private long beganAtNanos;
+    private volatile long activeAtNanos = System.nanoTime() - ACTIVE_FOR.toNanos();
 
     /** The token of the last claim that it has released. */
     private long ended;
 
     public Publisher(WorkerContext context, String source, Duration every) {
+        this(context, source, every, new BriefClaims(context.claimTtl()), false);
+    }
+
+    private Publisher(WorkerContext context, String source, Duration every, BriefClaims brief, boolean pooled) {
         super(context, every);
+        this.brief = brief;
+        this.pooled = pooled;
         this.catalog = new TableClient(context);
         this.source = source;
         this.segments = new Segments(context);
-        this.rehearsal = new Rehearsal(context, source);
+        this.rehearsal = new Rehearsal(context, source, pooled && context.segmenting() == Segmenting.WHEN_BUSY);
         this.resolver = new Resolver(context, segments);
-        this.seats = new Seats(context, source);
+        this.seats = new Seats(context, source, brief);
+    }
+
+    /** One whose claim is brief while its log gets events, and which leaves its first records to the pool's renderer. */
+    public static Publisher inPool(WorkerContext context, String source, BriefClaims brief) {
+        return new Publisher(context, source, DEFAULT_EVERY, brief, true);
     }
 
     @Override
@@ -78,6 +95,11 @@ public final class Publisher extends Worker {
         return seats.areWanted();
     }
 
+    /** Whether it has lately published, and a successor could go on at once. One of a keyed table must first read the keys. Any thread may ask. */
+    public boolean isActive() {
+        return System.nanoTime() - activeAtNanos < ACTIVE_FOR.toNanos();
+    }
+
     @Override
     public void close() {
         resolver.forget();
@@ -94,6 +116,9 @@ public final class Publisher extends Worker {
     }
 
     private boolean publish() {
+        if (publishing != null && !publishing.lasts(claimTtl(publishing.share()))) {
+            endTurn();
+        }
         if (publishing == null || seats.mayChange()) {
             List<Claim> claims = catalog.claims();
             while (!rehearsal.isOver() && seats.countIn(claims) > 0) {
@@ -101,7 +126,7 @@ public final class Publisher extends Worker {
                 claims = catalog.claims();
             }
             Optional<LaneSet> share = seats.share(claims);
-            if (publishing != null && !publishing.isFor(share)) {
+            if (publishing != null && !publishing.share().equals(share)) {
                 endTurn();
             }
             if (publishing == null) {
@@ -115,6 +140,9 @@ public final class Publisher extends Worker {
         seats.resume();
         Publishing.Result result = publishing.round();
         seats.rest();
+        if (publishing.hasPublished()) {
+            activeAtNanos = System.nanoTime();
+        }
         boolean more = publishing.hasMoreToScreen();
         if (result != Publishing.Result.PUBLISHED) {
             // Lanes that were added need a new claim too.
@@ -132,12 +160,16 @@ public final class Publisher extends Worker {
         if (held) {
             return Optional.empty();
         }
-        return Turn.tryTake(
-                        share.isPresent() ? seats.briefly() : context,
-                        source,
-                        ClaimKind.WRITE,
-                        share.orElse(LaneSet.NONE))
-                .map(turn -> new Publishing(context, source, turn, share, segments, resolver, seats::observe));
+        return Turn.tryTake(context.withClaimTtl(claimTtl(share)), source, ClaimKind.WRITE, share.orElse(LaneSet.NONE))
+                .map(turn ->
+                        new Publishing(context, source, turn, share, segments, rehearsal, resolver, seats::observe));
+    }
+
+    private Duration claimTtl(Optional<LaneSet> share) {
+        if (share.isPresent()) {
+            return brief.ofHeavyLog();
+        }
+        return pooled && isActive() ? brief.ofActiveLog() : context.claimTtl();
     }
 
     private void endTurn() {

@@ -70,10 +70,12 @@ final class Publishing implements AutoCloseable {
     private final Block block;
     private final Intake intake;
     private final Segments segments;
+    private final Rehearsal rehearsal;
     private final Screening screening;
     private final Resolver resolver;
     private boolean joined;
     private boolean unscreened;
+    private boolean published;
     private boolean busy;
     private boolean behind;
     private long largeAtNanos;
@@ -89,6 +91,7 @@ final class Publishing implements AutoCloseable {
             Turn turn,
             Optional<LaneSet> share,
             Segments segments,
+            Rehearsal rehearsal,
             Resolver resolver,
             Consumer<Source> onBusyRound) {
         LaneSet.Run lanes = turn.lanes().runs().get(0);
@@ -100,6 +103,7 @@ final class Publishing implements AutoCloseable {
         this.block = new Block(source, lanes.first(), lanes.last());
         this.intake = new Intake(context.stores(), block);
         this.segments = segments;
+        this.rehearsal = rehearsal;
         this.screening = new Screening(context, source, turn.token());
         this.resolver = resolver;
     }
@@ -108,8 +112,17 @@ final class Publishing implements AutoCloseable {
         return turn.token();
     }
 
-    boolean isFor(Optional<LaneSet> wanted) {
-        return share.equals(wanted);
+    Optional<LaneSet> share() {
+        return share;
+    }
+
+    boolean lasts(Duration ttl) {
+        return turn.lasts(ttl);
+    }
+
+    /** Whether the last round published records, other than by the {@link Resolver}. */
+    boolean hasPublished() {
+        return published;
     }
 
     boolean isBusy() {
@@ -128,6 +141,7 @@ final class Publishing implements AutoCloseable {
 
     Result round() {
         unscreened = false;
+        published = false;
         turn.resume();
         Result result = publish(turn.table());
         turn.rest();
@@ -181,7 +195,8 @@ final class Publishing implements AutoCloseable {
                 && (busy
                         || (context.segmenting().writes(records)
                                 && canWriteSegments(table)
-                                && turn.level().has(FormatLevel.LEVEL_12)));
+                                && turn.level().has(FormatLevel.LEVEL_12)
+                                && !rehearsal.standsInFor(table, block, records)));
         intake.close();
         intake.expect(records);
         boolean saved = (busy || (table.keyed() && !ranges.isEmpty()) || (log.setsAside() && records > 0))
@@ -325,7 +340,9 @@ final class Publishing implements AutoCloseable {
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
         List<Change> changes = new ArrayList<>(List.of(publish));
         killing.ifPresent(changes::add);
-        return isSaved(turn.commit(changes, Step.PUBLISHED, records, what));
+        boolean saved = isSaved(turn.commit(changes, Step.PUBLISHED, records, what));
+        published |= saved && records > 0;
+        return saved;
     }
 
     /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */

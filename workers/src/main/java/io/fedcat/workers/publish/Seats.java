@@ -10,7 +10,6 @@ import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A pool that holds a table by all the lanes of the log leaves no seat.
  */
 final class Seats {
-    private static final Duration BRIEFLY = Duration.ofMillis(1500);
     private static final int MOST = 32;
 
     private static final Duration MEASURED_OVER = Duration.ofSeconds(2);
@@ -39,27 +37,31 @@ final class Seats {
 
     private final WorkerContext context;
     private final String source;
+    private final BriefClaims brief;
     private @Nullable Turn seat;
     private long refusedAtNanos = System.nanoTime() - RETRY_AFTER.toNanos();
     private boolean hasLooked;
     private long published = -1;
     private long publishedAtNanos;
+    private double lastRate;
     private volatile long heavyAtNanos = System.nanoTime() - HEAVY_FOR.toNanos();
 
-    Seats(WorkerContext context, String source) {
+    Seats(WorkerContext context, String source, BriefClaims brief) {
         this.context = context;
+        this.brief = brief;
         this.source = source;
     }
 
-    /** Measures how fast the whole log grows. */
+    /** Measures how fast the whole log grows. It must be fast twice running, since the backlog of a takeover is published at once. */
     void observe(Source log) {
         long now = System.nanoTime();
         long total = LongStream.of(log.lanes().end().toArray()).sum();
         if (published < 0 || now - publishedAtNanos >= MEASURED_OVER.toNanos()) {
             double rate = published < 0 ? 0 : (double) (total - published) * 1e9 / (double) (now - publishedAtNanos);
-            if (log.lanes().count() > 1 && context.segmenting().shares(rate)) {
+            if (log.lanes().count() > 1 && context.segmenting().shares(Math.min(rate, lastRate))) {
                 heavyAtNanos = now;
             }
+            lastRate = rate;
             published = total;
             publishedAtNanos = now;
         }
@@ -86,9 +88,13 @@ final class Seats {
         if (own == null && isInvitedBy(seats)) {
             heavyAtNanos = System.nanoTime();
         }
-        if (own != null && (!areWanted() || seats.stream().noneMatch(claim -> claim.token() == own.token()))) {
+        if (own != null
+                && (!areWanted()
+                        || !own.lasts(brief.ofHeavyLog())
+                        || seats.stream().noneMatch(claim -> claim.token() == own.token()))) {
             leave();
             seats.removeIf(claim -> claim.token() == own.token());
+            pools = pools.stream().filter(claim -> claim.token() != own.token()).toList();
         }
         if (!areWanted()) {
             return Optional.empty();
@@ -112,11 +118,6 @@ final class Seats {
                         && claim.source().equals(source)
                         && !claim.lanes().contains(0))
                 .count();
-    }
-
-    /** For the claims of a publisher that has a seat. */
-    WorkerContext briefly() {
-        return context.withClaimTtl(Collections.min(List.of(BRIEFLY, context.claimTtl())));
     }
 
     /** A publisher that hangs loses its seat as it does its claim. */
@@ -153,7 +154,8 @@ final class Seats {
                 .filter(lane -> pools.stream().noneMatch(claim -> claim.lanes().contains(lane)))
                 .boxed()
                 .findFirst()
-                .flatMap(lane -> Turn.tryTake(briefly(), source, ClaimKind.POOL, LaneSet.of(lane)));
+                .flatMap(lane -> Turn.tryTake(
+                        context.withClaimTtl(brief.ofHeavyLog()), source, ClaimKind.POOL, LaneSet.of(lane)));
         seat = taken.orElse(null);
         rest();
         return taken;

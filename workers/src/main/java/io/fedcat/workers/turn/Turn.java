@@ -108,6 +108,11 @@ public final class Turn implements AutoCloseable {
         return held.claim();
     }
 
+    /** Whether its claim has this lifetime. */
+    public boolean lasts(Duration ttl) {
+        return held.claim().ttlMs() == ttl.toMillis();
+    }
+
     public LaneSet lanes() {
         return held.claim().lanes();
     }
