@@ -94,6 +94,7 @@ public final class WorkerPool implements AutoCloseable {
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private final Takeovers takeovers;
     private final GuestTables guests;
+    private final Standby standby = new Standby(table -> pooled(table.id(), table.name()));
     private long reportedAtNanos = System.nanoTime();
     private long soughtOffersAtNanos = System.nanoTime();
     private long claimedAtNanos = System.nanoTime() - LOOK_EVERY.toNanos();
@@ -165,7 +166,10 @@ public final class WorkerPool implements AutoCloseable {
             Thread.currentThread().interrupt();
         } finally {
             awaitAll(
-                    Stream.of(held.values().stream().map(PooledTable::stop), guests.stop(), Stream.of(dropped.stop()))
+                    Stream.of(
+                                    held.values().stream().map(PooledTable::stop),
+                                    guests.stop(),
+                                    Stream.of(dropped.stop(), standby.stop()))
                             .flatMap(some -> some)
                             .toList(),
                     GRACE);
@@ -207,7 +211,12 @@ public final class WorkerPool implements AutoCloseable {
         guests.look(listed.values().stream()
                 .filter(table -> !held.containsKey(table.name()))
                 .toList());
+        standby.look(listed.values(), hasWork());
         return more;
+    }
+
+    private boolean hasWork() {
+        return !held.isEmpty() || !guests.isEmpty();
     }
 
     private Map<TableName, CompletableFuture<Optional<Acquired>>> claim(List<TableList.Entry> free, int most) {
@@ -293,7 +302,7 @@ public final class WorkerPool implements AutoCloseable {
 
     private Listing list() {
         // The first request also connects, which says nothing of later ones.
-        boolean hasClaims = !held.isEmpty() || !guests.isEmpty();
+        boolean hasClaims = hasWork();
         Listing found = Listing.read(client, options.tables(), this::whileListing);
         brief.noteDelay(hasClaims ? found.longestWait() : Duration.ZERO);
         brief.setOnlyIfHeavy(found.tables().size() > FEW_TABLES);
@@ -425,7 +434,11 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     private PooledTable pooled(Table table) {
-        return new PooledTable(table.id(), contextOf(table.name()), scheduler, brief);
+        return pooled(table.id(), table.name());
+    }
+
+    private PooledTable pooled(long id, TableName table) {
+        return new PooledTable(id, contextOf(table), scheduler, brief);
     }
 
     /** It has stores of its own, which its user must close. */

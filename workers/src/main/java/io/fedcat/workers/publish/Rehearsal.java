@@ -79,12 +79,13 @@ final class Rehearsal {
         quickRounds += took < QUICK.toNanos() ? 1 : 0;
     }
 
-    private void decodeAndWrite(Table table, Block block) {
+    void decodeAndWrite(Table table, Block block) {
         Source log = table.source(source);
         try (NewRecords records =
                 NewRecords.of(context.stores().log(table, log), table, block, 1, Segments.THREADS, null)) {
             TableCache.homeOf(table)
-                    .filter(home -> !records.decoded().isEmpty())
+                    .filter(home ->
+                            !records.decoded().isEmpty() && context.segmenting().writes(records.positions()))
                     .ifPresent(home -> context.stores()
                             .files(table, home)
                             .cache()

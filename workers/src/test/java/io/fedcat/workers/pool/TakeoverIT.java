@@ -1,5 +1,6 @@
 package io.fedcat.workers.pool;
 
+import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.cache.Cover;
@@ -20,6 +22,7 @@ import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.publish.BriefClaims;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -88,6 +91,26 @@ class TakeoverIT extends OnOneTable {
             });
         }
         shipments.assertExact();
+    }
+
+    @Test
+    void aPoolWithoutWorkWarmsUpOnAnothersTableAndChangesNothing() {
+        publish(4);
+        shipments.produce(1000);
+        Table table = shipments.table();
+        try (Turn owner = Turn.seize(shipments.context("owner").withClaimTtl(USUAL), LOG, ClaimKind.POOL);
+                WorkerPool unused = pool()) {
+            eventually(() -> !shipments
+                    .stores()
+                    .files(table, table.source(FILES))
+                    .cache()
+                    .listFiles()
+                    .isEmpty());
+            assertThat(claims(ClaimKind.POOL)).extracting(Claim::token).containsExactly(owner.token());
+            assertThat(shipments.positionsIn(LOG)).isEqualTo(4);
+            publish(1);
+            shipments.assertExact();
+        }
     }
 
     @Test
