@@ -4,6 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,13 +27,22 @@ import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightGrpcUtils;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.grpc.NettyClientBuilder;
+import org.apache.arrow.memory.BufferAllocator;
 
 /** The connection to one SQL server. */
-record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean showsCredential) {
+record Endpoint(
+        URI url,
+        EventLoopGroup thread,
+        ManagedChannel channel,
+        FlightClient flight,
+        Credentials credentials,
+        boolean showsCredential) {
     static Endpoint of(URI url, Credentials credentials) throws IOException {
         boolean tls = "grpc+tls".equals(url.getScheme());
         if ((!tls && !"grpc".equals(url.getScheme())) || url.getHost() == null || url.getPort() < 0) {
@@ -33,12 +50,35 @@ record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean s
                     "expected a SQL server as grpc://HOST:PORT or grpc+tls://HOST:PORT; found " + url);
         }
         boolean showsCredential = tls || InetAddress.getByName(url.getHost()).isLoopbackAddress();
-        FlightClient.Builder builder = FlightClient.builder(ArrowMemory.newAllocator(), new Location(url));
+        BufferAllocator memory = ArrowMemory.newAllocator();
+        NettyClientBuilder builder = new NettyClientBuilder(memory, new Location(url));
         Path authority = credentials.authority();
         if (tls && authority != null) {
             builder.trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(authority)));
         }
-        return new Endpoint(url, builder.build(), credentials, showsCredential);
+        NettyChannelBuilder settings = builder.build();
+        // gRPC's shared threads outlive their last channel, and a JVM that exits waits 300 ms for threads that are in a
+        // system call.
+        EventLoopGroup thread = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("sql-client", true), NioIoHandler.newFactory());
+        ManagedChannel channel = settings.eventLoopGroup(thread)
+                .channelType(NioSocketChannel.class)
+                .build();
+        return new Endpoint(
+                url,
+                thread,
+                channel,
+                FlightGrpcUtils.createFlightClient(memory, channel),
+                credentials,
+                showsCredential);
+    }
+
+    /** After a failure to connect, gRPC would fail every call for up to two minutes, without trying. */
+    FlightClient forACall() {
+        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.enterIdle();
+        }
+        return flight;
     }
 
     /** These headers, and the credential. */
@@ -53,7 +93,8 @@ record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean s
     /** A server answers this call without a slot, so a busy one is not taken for silent. A refusal is an answer too. */
     boolean isSilentFor(Duration time) {
         try {
-            flight.doAction(new Action("ClosePreparedStatement"), CallOptions.timeout(time.toMillis(), MILLISECONDS))
+            forACall()
+                    .doAction(new Action("ClosePreparedStatement"), CallOptions.timeout(time.toMillis(), MILLISECONDS))
                     .forEachRemaining(none -> {});
             return false;
         } catch (FlightRuntimeException e) {
@@ -66,6 +107,8 @@ record Endpoint(URI url, FlightClient flight, Credentials credentials, boolean s
             flight.close();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } finally {
+            thread.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
         }
     }
 }

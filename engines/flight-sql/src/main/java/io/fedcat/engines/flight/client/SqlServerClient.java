@@ -61,7 +61,7 @@ public final class SqlServerClient implements AutoCloseable {
             headers.put(Statement.VERSION, version.toString());
         }
         Ticket ticket = Statement.plain(sql).ticket(null, false);
-        return new RemoteResult(servers.new Query(server -> server.flight().getStream(ticket, server.with(headers))));
+        return new RemoteResult(servers.new Query(server -> server.forACall().getStream(ticket, server.with(headers))));
     }
 
     /** @param version the first that shows the changes, or the one that was read if no row matched */
@@ -81,8 +81,8 @@ public final class SqlServerClient implements AutoCloseable {
         List<Result> results = new ArrayList<>();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             onStart.accept(() -> call.cancel(null));
-            call.run(
-                    () -> server.flight().doAction(action, server.with(headers)).forEachRemaining(results::add));
+            call.run(() ->
+                    server.forACall().doAction(action, server.with(headers)).forEachRemaining(results::add));
         } catch (FlightRuntimeException e) {
             RuntimeException why = RemoteResult.explain(server.url(), e);
             boolean wasRefused = why instanceof CatalogException
