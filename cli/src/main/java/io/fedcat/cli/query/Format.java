@@ -1,13 +1,10 @@
 package io.fedcat.cli.query;
 
-import static java.util.stream.Collectors.joining;
-
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +18,6 @@ enum Format {
 
     /** How many rows are held at a time. A query that fails sooner prints none. */
     static final int PAGE = 1000;
-
-    private static final Pattern NEEDS_QUOTES = Pattern.compile("[,\"\\r\\n]|^\\z");
 
     /** Prints one result, a page at a time. */
     interface Printer {
@@ -50,21 +45,31 @@ enum Format {
             case JSON -> (page, first) -> page.forEach(row -> out.print(Cells.jsonObject(names, row) + "\n"));
             case CSV ->
                 (page, first) -> {
+                    StringBuilder lines = new StringBuilder();
                     if (first) {
-                        out.print(csvLine(names));
+                        addCsvLine(names, lines);
                     }
-                    page.forEach(row -> out.print(csvLine(row)));
+                    page.forEach(row -> addCsvLine(row, lines));
+                    out.print(lines);
                 };
         };
     }
 
-    private static String csvLine(List<?> values) {
-        return values.stream()
-                .map(value -> value == null ? "" : csvField(Cells.text(value)))
-                .collect(joining(",", "", "\n"));
+    private static void addCsvLine(List<?> values, StringBuilder lines) {
+        String separator = "";
+        for (Object value : values) {
+            lines.append(separator).append(value == null ? "" : csvField(Cells.text(value)));
+            separator = ",";
+        }
+        lines.append('\n');
     }
 
     private static String csvField(String text) {
-        return NEEDS_QUOTES.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+        boolean needsQuotes = text.isEmpty()
+                || text.indexOf(',') >= 0
+                || text.indexOf('"') >= 0
+                || text.indexOf('\r') >= 0
+                || text.indexOf('\n') >= 0;
+        return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
     }
 }
