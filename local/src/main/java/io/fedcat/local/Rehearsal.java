@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Runs two voters on loopback for a moment, so that the JVM can record the classes that a node loads. Loading them is most
@@ -52,8 +53,9 @@ public final class Rehearsal {
         Runtime.getRuntime().halt(0);
     }
 
-    private static void serve(Path directory) throws IOException, InterruptedException {
-        List<Member> voters = List.of(member("a"), member("b"));
+    /** They run in this process until it halts. Returns their URLs. */
+    public static List<URI> startVoters(Path directory, String... names) throws IOException, InterruptedException {
+        List<Member> voters = Stream.of(names).map(Rehearsal::member).toList();
         String cluster = NAME + "-" + UUID.randomUUID();
         for (Member voter : voters) {
             Path file = Files.write(
@@ -67,7 +69,11 @@ public final class Rehearsal {
             DataDirectory.found(ConfigFile.read(file));
             ServerMain.start(file);
         }
-        List<URI> urls = voters.stream().map(voter -> voter.url("http")).toList();
+        return voters.stream().map(voter -> voter.url("http")).toList();
+    }
+
+    private static void serve(Path directory) throws IOException, InterruptedException {
+        List<URI> urls = startVoters(directory, "a", "b");
         try (FedcatClient client =
                 FedcatClient.connect(new ClientOptions(urls, Duration.ofSeconds(20), true, 1, "", Credentials.NONE))) {
             write(client);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 enum Service {
     WORKERS("workers", "-XX:+ExitOnOutOfMemoryError"),
     ICEBERG_REST("iceberg-rest", "-XX:+ExitOnOutOfMemoryError"),
-    SQL_SERVER("sql-server", "--add-opens=java.base/java.nio=ALL-UNNAMED");
+    SQL_SERVER("sql-server", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-XX:MaxNewSize=48m");
 
     private static final List<String> JVM_FLAGS = List.of(
             "-Xmx2g",
@@ -26,11 +26,13 @@ enum Service {
             "-Dsun.misc.unsafe.memory.access=allow");
 
     private final String command;
-    private final String jvmFlag;
 
-    Service(String command, String jvmFlag) {
+    @SuppressWarnings("ImmutableEnumChecker") // It comes from List.of.
+    private final List<String> jvmFlags;
+
+    Service(String command, String... jvmFlags) {
         this.command = command;
-        this.jvmFlag = jvmFlag;
+        this.jvmFlags = List.of(jvmFlags);
     }
 
     String command() {
@@ -79,7 +81,7 @@ enum Service {
             arguments.addAll(List.of("--certificate", security.certificate(), "--private-key", security.privateKey()));
         }
         List<String> flags =
-                Stream.concat(JVM_FLAGS.stream(), Stream.of(jvmFlag)).toList();
+                Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
         Map<String, String> environment =
                 new HashMap<>(cluster.keyring().map(Keyring::environment).orElse(Map.of()));
         if (security != null) {
