@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the {@link ClassArchive} of the server and its runners up to date, from a runner that has served. Without one, it does nothing. */
 final class RecordedClasses implements AutoCloseable {
 
-    private static final long LOOK_EVERY_S = 5;
+    private static final long LOOK_EVERY_S = 3;
 
     private static final Pattern IN_HIERARCHY = Pattern.compile("--([\\w.$]+)/(?:null|0x\\p{XDigit}+)(?:\\s|$)");
 

@@ -31,7 +31,7 @@ record RunnerCommand(
 
     /** The server's options that a runner gets too. Sizes are the runner's own, and an agent or JMX would find its port taken. */
     private static final Pattern INHERITED = Pattern.compile(
-            "-D(?!com\\.sun\\.management).*|--add-opens.*|-XX:(TieredStopAtLevel|ActiveProcessorCount)=.*",
+            "-D(?!com\\.sun\\.management).*|--add-opens.*|-Xlog:cds\\*=off|-XX:(TieredStopAtLevel|ActiveProcessorCount|SharedArchiveFile)=.*",
             Pattern.DOTALL);
 
     /** The first three would bring all the server's options back. */
