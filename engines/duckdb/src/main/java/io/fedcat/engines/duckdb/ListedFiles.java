@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -27,17 +28,19 @@ import org.roaringbitmap.RoaringBitmap;
  * @param all whether the source has no other files that the scan needs
  */
 record ListedFiles(TableScan scan, Source source, List<LocalFile> files, boolean all) {
-    /** It passes over a file whose values need converting, or whose local copy has no room. */
-    static ListedFiles first(long most, Stores stores, TableScan scan, Source source, Database database) {
+    /** Reads the manifests at once. The result takes the room for copies, and passes over a file that has none, or whose values need converting. */
+    static Supplier<ListedFiles> first(long most, Stores stores, TableScan scan, Source source, Database database) {
         if (most == 0) {
-            return new ListedFiles(scan, source, List.of(), false);
+            return () -> new ListedFiles(scan, source, List.of(), false);
         }
         try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
             List<Split.OfFile> seen =
                     splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
-            List<LocalFile> files =
-                    localFiles(seen.stream().limit(most).toList(), stores, scan, source, database::afterClose);
-            return new ListedFiles(scan, source, files, files.size() == seen.size());
+            return () -> {
+                List<LocalFile> files =
+                        localFiles(seen.stream().limit(most).toList(), stores, scan, source, database::afterClose);
+                return new ListedFiles(scan, source, files, files.size() == seen.size());
+            };
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do.
@@ -37,14 +38,21 @@ record TableView(
             Stores stores,
             Need need,
             EarlyStop bet,
-            Cover cover,
+            Supplier<Cover> coming,
             boolean readsRows,
             SqlOptions options,
             Database database,
             Phases phases) {
-        phases.end("cache index");
+
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
+        List<Supplier<ListedFiles>> stored = scan.table().sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .map(source -> ListedFiles.first(most, stores, scan, source, database))
+                .toList();
+        phases.end("manifests");
+        Cover cover = coming.get();
+        phases.end("cache index");
         CachedFiles.forgetReplaced(scan.table(), cover);
         RecentRows recent = new RecentRows(stores, scan.table(), cover);
         List<Split> lanes = new ArrayList<>(recent.splits());
@@ -63,10 +71,7 @@ record TableView(
         }
         CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database::afterClose);
         phases.end("cached files");
-        List<ListedFiles> listed = scan.table().sources().stream()
-                .filter(source -> source.kind() == SourceKind.FILES)
-                .map(source -> ListedFiles.first(most, stores, scan, source, database))
-                .toList();
+        List<ListedFiles> listed = stored.stream().map(Supplier::get).toList();
         phases.end("manifests");
         return new TableView(
                 stores,
