@@ -129,15 +129,9 @@ record ParquetScan(Database database, Table table, List<Column> columns, Source 
     private String read(String kind, List<LocalFile> files, String fields) {
         String variable = "%s_%s_of_table_%s".formatted(kind, table.sources().indexOf(source), table.id());
         database.setVariable(variable, files.stream().map(this::allowedPattern).collect(joining("\0")));
-        // Given a schema, DuckDB expects one row, and would order its joins by that. An attached file's bounds may
-        // leave out NaN.
-        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, can_have_nan = true, hive_partitioning = false, explicit_cardinality = %s)"
-                .formatted(
-                        variable,
-                        fields,
-                        files.stream()
-                                .mapToLong(file -> file.split().mostRows())
-                                .sum());
+        // An attached file's bounds may leave out NaN.
+        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, can_have_nan = true, hive_partitioning = false)"
+                .formatted(variable, fields);
     }
 
     private String fields(Function<Column, String> name) {

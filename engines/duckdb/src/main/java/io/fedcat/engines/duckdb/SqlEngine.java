@@ -232,7 +232,7 @@ public final class SqlEngine {
                         database,
                         phases))
                 .toList();
-        views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount()));
+        views.forEach(view -> view.createIn(database, query.schemas(), query.isPlainCount(), trial.joins()));
         phases.end("views");
         return new Defined(views, trial.succeeded());
     }

@@ -117,8 +117,12 @@ record TableView(
         return !some.source().showsAttachedTable();
     }
 
-    /** @param forCount whether the view is only counted, and {@link #rowsToAdd} is added. DuckDB would pass each row through the union. */
-    void createIn(Database database, Schemas schemas, boolean forCount) {
+    /**
+     * @param forCount whether the view is only counted, and {@link #rowsToAdd} is added. DuckDB would pass each row through the union.
+     * @param forJoin whether DuckDB must know its size. It expects one row of a scan of files that has a schema, and would keep the
+     *     larger table in memory. So our function announces all the rows, even if it gives none.
+     */
+    void createIn(Database database, Schemas schemas, boolean forCount, boolean forJoin) {
         Table table = scan.table();
         List<Column> columns = schemas.columnsOf(table);
         List<String> parts = new ArrayList<>();
@@ -134,10 +138,12 @@ record TableView(
             parquet.ofWhole(whole, new LiveCopies(stores, scan))
                     .forEach(part -> parts.add(NullTests.shield(part, shielded)));
         }
-        if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
-            long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
+        if (forJoin || !lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
+            long rows = Stream.concat(lanes.stream(), localFiles().map(LocalFile::split))
+                    .mapToLong(Split::mostRows)
+                    .sum();
             String call = database.register(new SplitFunction(
-                    readers, TableScan.of(table).select(columns), this::unlisted, laneRows, database::noteScanFailure));
+                    readers, TableScan.of(table).select(columns), this::unlisted, rows, database::noteScanFailure));
             parts.add(select(columns, BatchVectors::expression) + " FROM " + call);
         }
         if (counted > 0 && !forCount) {

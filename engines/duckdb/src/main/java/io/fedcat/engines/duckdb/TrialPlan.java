@@ -36,10 +36,13 @@ final class TrialPlan {
 
     private final JsonNode plan;
     private final Schemas schemas;
+    private final boolean joins;
 
     private TrialPlan(JsonNode plan, Schemas schemas) {
         this.schemas = schemas;
         this.plan = plan;
+        this.joins = plan.findValuesAsText("type").stream()
+                .anyMatch(type -> type.endsWith("_JOIN") || type.equals("LOGICAL_CROSS_PRODUCT"));
     }
 
     static TrialPlan of(Database database, ParsedQuery query, List<Table> tables) {
@@ -70,6 +73,10 @@ final class TrialPlan {
 
     boolean succeeded() {
         return !plan.path("error").asBoolean();
+    }
+
+    boolean joins() {
+        return joins;
     }
 
     /** Every use of the table reads the same view, so it must have what any of them needs. */
