@@ -13,7 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import org.junit.jupiter.api.Test;
 
-class SqlReconnectTest {
+class SqlReconnectIT {
     @Test
     void theFirstQueryAfterAnOutageReachesTheServer() throws IOException, InterruptedException {
         // The second round is too quick for gRPC to try again by itself.
