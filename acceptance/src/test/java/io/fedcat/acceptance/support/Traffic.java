@@ -1,5 +1,6 @@
 package io.fedcat.acceptance.support;
 
+import io.fedcat.model.error.CatalogException;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static io.fedcat.acceptance.support.Events.FILES;
 import static io.fedcat.acceptance.support.Events.LOG;
@@ -76,6 +77,21 @@ public final class Traffic implements AutoCloseable {
                     .ifPresent(cut -> {
                         ledger.seen(cut, newest, node);
                         lastServed.put(node, cut.version());
+                    });
+        });
+    }
+
+    /** Likewise on a client's call stream, and without waiting for one cut before asking for the next. */
+    public void readThrough(FedcatClient reader, LocalNode node) {
+        repeat(BRISK, () -> {
+            long newest = ledger.newest();
+            var unused = reader.cut(events.name())
+                    .thenAccept(cut -> ledger.seen(cut.cut(), newest, "a stream to " + node))
+                    .exceptionally(failure -> {
+                        if (!(failure.getCause() instanceof CatalogException refusal && refusal.code().httpStatus() == 503)) {
+                            failures.add(failure);
+                        }
+                        return null;
                     });
         });
     }

@@ -155,6 +155,7 @@ final class Metrics {
                 "1 once it has caught up after a start",
                 () -> services.node().isCleared() ? 1 : 0);
         total("fedcat.barrier.rounds", "Majority rounds that reads have passed", services.barrier()::passed);
+        gauge("fedcat.crowded", "1 while it has so many reads that it gathers them", () -> services.barrier().isCrowded() ? 1 : 0);
     }
 
     private void ofTheProcess(Usage usage) {

@@ -91,7 +91,8 @@ public final class ReadBarrier {
         return fresh;
     }
 
-    boolean isCrowded() {
+    /** Whether the node had so many requests at its last round that it gathers them for longer. */
+    public boolean isCrowded() {
         return scheduler.isCrowded();
     }
 

@@ -15,6 +15,12 @@ import java.util.function.DoubleSupplier;
  */
 final class RoundSpacing {
     private static final long IDLE_NANOS = 125_000;
+
+    /**
+     * For fault tests, which cannot offer that many requests on every machine. It gains nothing elsewhere, and makes a quiet node's
+     * cuts wait a millisecond longer. See journal/decisions/what-a-cold-cut-costs.md.
+     */
+    private static final boolean ALWAYS_CROWDED = Boolean.getBoolean("fedcat.crowded");
     private static final double IDLE_SHARE = 0.4;
 
     /** The gap doubles with each further tenth of the cores, up to a millisecond. */
@@ -49,7 +55,7 @@ final class RoundSpacing {
 
     void roundBegan(long forReads, long nowNanos) {
         reads.add(forReads, nowNanos);
-        crowded = cpuUtilization.getAsDouble() > CROWDED_SHARE && reads.perSecond(nowNanos) > CROWDED_READS_PER_SECOND;
+        crowded = ALWAYS_CROWDED || (cpuUtilization.getAsDouble() > CROWDED_SHARE && reads.perSecond(nowNanos) > CROWDED_READS_PER_SECOND);
     }
 
     /** Any thread may ask. */
