@@ -1,5 +1,6 @@
 package io.fedcat.harness.bench.read;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.harness.bench.schedule.Timeline;
@@ -18,6 +19,8 @@ import java.util.function.BiConsumer;
 final class Pacer {
     /** A thread that has fallen behind must still get to its replies. */
     private static final int MAX_IN_A_ROW = 64;
+
+    private static final long NAP = Long.getLong("fedcat.nap", 0);
 
     private final ScheduledExecutorService thread;
     private final Timeline timeline;
@@ -60,7 +63,8 @@ final class Pacer {
             if (nextAt() == Timeline.NEVER) {
                 allSent.complete(null);
             } else {
-                thread.schedule(this::wake, nextAt() - timeline.now(), NANOSECONDS);
+                if (NAP > 0 && nextAt() > timeline.now()) { LockSupport.parkNanos(1000 * NAP); sendDue(); }
+ thread.schedule(this::wake, NAP > 0 ? 0 : nextAt() - timeline.now(), NANOSECONDS);
             }
         } catch (RuntimeException e) {
             allSent.completeExceptionally(e);
