@@ -26,7 +26,7 @@ public record Seats(List<Integer> readers, List<Integer> others, int otherThread
         int generators = generator.count();
         int besideOthers = Math.max(generators, cores.size() - OTHERS_EACH * generators);
         int mostForReaders = Math.max(
-                1, Math.min((int) (readersShare * cores.size()), Math.min(4 * cores.size() / 5, besideOthers)));
+                1, Math.min((int) (readersShare * cores.size()), Math.min(Integer.parseInt(System.getenv().getOrDefault("READERS", "" + 4 * cores.size() / 5)), besideOthers)));
         int each = Math.max(1, mostForReaders / generators);
         int forReaders = Math.min(each * generators, mostForReaders);
         List<Integer> readers = IntStream.range(0, each)
