@@ -6,6 +6,7 @@ Date: 2027-01-08. Area: testing. Status: done.
 
 PyIceberg and Polars take no SQL, so each condition also has a tree, which `scan_lines.py` turns into their expressions. The test gained Protobuf and JSON Schema through a registry,
 columns in a record's key and headers, and an attached table that a pool follows. It has no `record_timestamp()` and no name mapping; other tests have those.
+An attached table's deletes now reach this test only by following, and no longer by a plain attach. Polars gets no filter with the constant NaN, on which it fails for any Iceberg table.
 
 ### PyIceberg's own faults
 
