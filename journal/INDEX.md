@@ -170,7 +170,7 @@
 | [A table that is not heavy changes hands](decisions/a-light-table-changes-hands.md) | 2027-01-08 | open |  |
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 | [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
-| [The steps of hand-offs into a row store overlap](decisions/overlapping-hand-offs.md) | 2027-01-08 | built |  |
+| [The steps of hand-offs into a row store overlap](decisions/overlapping-hand-offs.md) | 2027-01-08 | past |  |
 
 ## Runs: catalog
 
