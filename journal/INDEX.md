@@ -168,6 +168,7 @@
 | [A row store's writers render their own rows](decisions/writers-render-their-rows.md) | 2027-01-08 | in use |  |
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 | [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
+| [The steps of hand-offs into a row store overlap](decisions/overlapping-hand-offs.md) | 2027-01-08 | past |  |
 
 ## Runs: catalog
 

@@ -1,6 +1,8 @@
 # The steps of hand-offs into a row store overlap
 
-Date: 2027-01-08. Area: workers. Status: in use.
+Date: 2027-01-08. Area: workers. Status: past.
+
+**This is not in the product.** The code is in 2d4f823c, fc4b2dac and ea50e84f, and its tests in 050f2acb.
 
 ## The problem
 
@@ -15,9 +17,9 @@ The heap holds about six such files beside the next six, which gives 1.9 million
 
 | Option | Outcome |
 |---|---|
-| **A release ends the other movers' rest** | Chosen. A pool's mover that found all lanes held told all 16 to rest for 0.9 s, and so also the one with the backlog. This was found by reading |
-| **Keep the claim and the plan, and read the next files meanwhile** | Chosen. No read begins after four seconds. The log is still checked before each read, and each hand-off has its own write claim, with 40 ms between them for other writers |
-| **Encode the cached files beside the staging** | Chosen. They are signed and uploaded only after it |
+| **A release ends the other movers' rest** | Built. A pool's mover that found all lanes held told all 16 to rest for 0.9 s, and so also the one with the backlog. This was found by reading |
+| **Keep the claim and the plan, and read the next files meanwhile** | Built. No read begins after four seconds. The log is still checked before each read, and each hand-off has its own write claim, with 40 ms between them for other writers |
+| **Encode the cached files beside the staging** | Built. They are signed and uploaded only after it |
 | Upload them beside it too | Rejected. Only the store refuses a revision's number that was used before, so a signed file could vouch for other rows than the lane has |
 | Stream files into the staging, and hold no rows | Only reasoned. It would use all 16 lanes with any heap, but wait for S3 inside a transaction, and decode each file twice |
 | Stage two hand-offs at once | Only reasoned. The heap bounds the rows in flight, and a corrector needs all lanes |
@@ -57,3 +59,6 @@ Staging is now three quarters of a hand-off, and three times its roofline. It to
 A hand-off of 7.5 million rows on to files took 4.2 s, and neither that nor collection held the rate back.
 
 **Each change's own gain was not measured, and neither was the whole on 32 cores.** The run with all three switched off met a busy machine and did not end in its time.
+
+The default route was not timed either. With these commits, seed 24 of the simulation reported a doubled row, in a reading of whole files that ignored patches' holes.
+It passes once that reading masks them, as a front does.

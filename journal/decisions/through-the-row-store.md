@@ -59,5 +59,5 @@ bin/fedcat bench-queries tidewater --minio MINIO --no-yardstick --queries 5 --ro
 Its steps run one after another: ask for ages, choose files, read two, read the rest, stage, encode, upload, commit and confirm. Their times were not taken apart.
 Of the pool's samples, decoding the log had 31%, the row store 19%, writing cached files 17% and reading them for hand-offs 13%.
 
-[The steps now overlap](overlapping-hand-offs.md).
+[A design that overlaps these steps](overlapping-hand-offs.md) was built, but too little measured to be used.
 With the default retention of ten minutes, most rows would also miss [the 32 parts of a lane](rows-in-bulk.md#the-layout).
