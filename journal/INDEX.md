@@ -215,7 +215,7 @@
 | [The five queries at 43dee6c6](runs/five-queries-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The five queries at 92a79fe9](runs/five-queries-at-92a79fe9.md) | 2027-01-08 | past |  |
 | [Tidewater at c1699c64, against 16e4f065](runs/tidewater-at-c1699c64.md) | 2027-01-08 | past |  |
-| [Tidewater: 515b3763 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-08 | past |  |
+| [Tidewater: a52c9bd0 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-09 | past |  |
 
 ## Runs: stores
 

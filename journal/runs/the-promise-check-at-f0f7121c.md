@@ -7,7 +7,7 @@ The runs were few and short, and up to three jobs shared four cores. No run was 
 Between the two commits, only the code of the stores' cache, dead rows and Iceberg snapshots changed. That includes a52c9bd0, the fix of a row that a busy front showed twice.
 
 The rows checker gained two options, and its judge is unchanged. `--minio` keeps the files in S3, whose server is killed, frozen and cut off.
-`--busy-fronts` asks both fronts without pause for the two tables whose rows go from the log through the row store to files.
+`--busy-fronts` asks both fronts without pause for the two tables whose rows go from the log through the row store to files. That option and `--minio` exist only in commit ed129767.
 
 ## The runs
 
