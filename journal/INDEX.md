@@ -235,6 +235,7 @@
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
+| [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 
 ## Runs: workers
 
