@@ -12,7 +12,7 @@ HEADER = "Fedcat-Catalog"
 UNKNOWN = "?"
 OTHER_CATALOG = 421
 # The newest format level whose tables this client reads correctly.
-LEVEL = {"Fedcat-Level": "13"}
+LEVEL = {"Fedcat-Level": "14"}
 
 # How long a new client waits for all its addresses before it believes a minority of them, in seconds.
 POLL_PATIENCE = 2.0
