@@ -42,9 +42,9 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
-import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.move.Mover;
@@ -329,7 +329,7 @@ class KeyedTableIT {
         LogEnds ends =
                 stores.log(table, table.source("log")).check(table.source("log").lanes());
         try (Turn writing = Turn.await(context(), "log", ClaimKind.WRITE, LaneSet.NONE);
-                Turn editing = Turn.await(context(), "files", ClaimKind.EDIT, LaneSet.NONE)) {
+                EditTurn editing = EditTurn.await(context(), table)) {
             Publish bare = new Publish(
                     TABLE,
                     "log",
@@ -338,7 +338,7 @@ class KeyedTableIT {
                     List.of(new LaneRange(0, 1, 2, ends.revision().get(0))),
                     ends.identity());
             assertThatThrownBy(() -> save(bare)).hasMessageContaining("expected an edit");
-            save(StagedEdit.of(stores, table, editing.token(), DeadSet.NONE, List.of(), 0), bare);
+            save(editing.begin().killing(DeadSet.NONE), bare);
         }
         assertThat(Verifier.verify(stores, table()).findings().toString()).contains("1 rows have the key of another");
     }

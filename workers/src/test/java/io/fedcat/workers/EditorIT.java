@@ -19,7 +19,6 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -28,9 +27,11 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.edit.StagedEdit;
@@ -40,14 +41,15 @@ import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -271,21 +273,20 @@ class EditorIT extends OnOneTable {
     @Test
     void onlyTheNewestRowOfAKeyThatEditsWroteIsMissing() throws IOException {
         for (String status : List.of("older", "newer")) {
-            try (Turn unsaved = Turn.await(shipments.context("editor"), FILES, ClaimKind.EDIT, LaneSet.NONE)) {
-                Table table = unsaved.table();
+            try (EditTurn unsaved = EditTurn.await(shipments.context("editor"), shipments.table())) {
+                StagedEdit staged = unsaved.begin();
+                Table table = staged.table();
                 RowChanges.Builder changes = new RowChanges.Builder(table, table.changedAt());
                 if (status.equals("newer")) {
                     // It gives the next row another origin than the older one has.
                     changes.add(Arrays.asList(998L, "first", 1));
                 }
                 changes.add(Arrays.asList(999L, status, 1));
-                StagedEdit.of(
-                        shipments.stores(),
-                        table,
-                        unsaved.token(),
+                staged.of(
                         DeadSet.NONE,
-                        changes.build().added(),
-                        0);
+                        Optional.of(new ArrayDeque<>(changes.build().added())::poll),
+                        0,
+                        new Graves(0));
             }
         }
 
@@ -296,6 +297,20 @@ class EditorIT extends OnOneTable {
                 .extracting(row -> row.get("status"))
                 .contains("newer");
         assertThat(exported.rows("other")).extracting(row -> row.get("status")).containsExactly("older");
+    }
+
+    @Test
+    void noEditGoesIntoACopyOfTheStoreFromBeforeTheLastOne() throws IOException {
+        correct(List.of(deletion(1)));
+        RowChanges.Builder insert = new RowChanges.Builder(shipments.table(), 0);
+        insert.add(Arrays.asList(999L, "new", 1));
+        // This process then remembers the dead file.
+        shipments.assertExact();
+        for (Path file : ownFiles("dead")) {
+            Files.delete(file);
+        }
+        assertThatThrownBy(() -> new Editor(shipments.context("editor")).apply(insert::build))
+                .hasMessageContaining("older copy");
     }
 
     @Test

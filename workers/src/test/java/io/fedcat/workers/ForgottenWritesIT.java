@@ -1,25 +1,39 @@
 package io.fedcat.workers;
 
 import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.bad.KeptBadRecords;
+import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +49,10 @@ class ForgottenWritesIT {
     private static LocalCluster cluster;
     private static Shipments written;
     private static Shipments dropped;
+    private static Shipments edited;
+    private static Shipments keyed;
+    private static Shipments screened;
+    private static Shipments relocated;
 
     @BeforeAll
     static void goBack() throws IOException {
@@ -44,7 +62,16 @@ class ForgottenWritesIT {
                 .start();
         LocalNode node = cluster.node(0);
         try (Shipments first = new Shipments(cluster, dir.resolve("written"));
-                Shipments second = new Shipments(cluster, dir.resolve("dropped"))) {
+                Shipments second = new Shipments(cluster, dir.resolve("dropped"));
+                Shipments toEdit = new Shipments(cluster, dir.resolve("edited"));
+                Shipments toKey = new Shipments(cluster, dir.resolve("keyed"));
+                Shipments toScreen = new Shipments(cluster, dir.resolve("screened"));
+                Shipments toRelocate = new Shipments(cluster, dir.resolve("relocated"))) {
+            toEdit.handOff(3);
+            toKey.commit(new DetachSource(toKey.name(), toKey.table().schema().id(), ROWS, false));
+            toKey.handOff(3);
+            Rekeying.apply(toKey.context("operator"), new UpsertSpec(List.of(), null, 0), false);
+            Sweep.run(toScreen.context("operator"));
             first.ingest(ROWS, 20);
             second.handOff(20);
             node.kill();
@@ -56,6 +83,22 @@ class ForgottenWritesIT {
             second.handOff(20);
             awaitHorizon(second);
             second.collect();
+            delete(toEdit, 1);
+            delete(toKey, 1);
+            appendBadRecord(toScreen);
+            toScreen.ingest(LOG, 1);
+            toScreen.collect();
+            Table before = toRelocate.table();
+            new NoticedChanges(toRelocate.client(), toRelocate.stores(), "operator")
+                    .commit(
+                            before,
+                            new RelocateSource(
+                                    before.name(),
+                                    before.schema().id(),
+                                    FILES,
+                                    dir.resolve("elsewhere").toString()))
+                    .orThrow();
+            toRelocate.handOff(3);
 
             node.kill();
             node.restoreDisk(older);
@@ -63,6 +106,10 @@ class ForgottenWritesIT {
             cluster.start();
             written = new Shipments(cluster, first);
             dropped = new Shipments(cluster, second);
+            edited = new Shipments(cluster, toEdit);
+            keyed = new Shipments(cluster, toKey);
+            screened = new Shipments(cluster, toScreen);
+            relocated = new Shipments(cluster, toRelocate);
         }
         // Until its tokens have caught up, the stores refuse such a catalog anyway.
         for (int i = 0; i < 50; i++) {
@@ -72,8 +119,7 @@ class ForgottenWritesIT {
 
     @AfterAll
     static void stop() {
-        written.close();
-        dropped.close();
+        Stream.of(written, dropped, edited, keyed, screened, relocated).forEach(Shipments::close);
         cluster.close();
     }
 
@@ -95,6 +141,44 @@ class ForgottenWritesIT {
                 .hasSize(2)
                 .allSatisfy(failure -> assertThat(failure).asString().contains("gone back", "backup discard"));
         assertThat(storedFiles()).isEqualTo(before);
+    }
+
+    @Test
+    void anEditThatNoCollectorHasSeenStopsCollectorsAndEditors() {
+        assertThat(failuresOfCollector(edited)).singleElement().asString().contains("gone back");
+        assertThatThrownBy(() -> delete(edited, 2)).hasMessageContaining("gone back");
+        assertThatThrownBy(() -> Sweep.run(edited.context("operator"))).hasMessageContaining("gone back");
+    }
+
+    @Test
+    void aKeyedTablesPublisherDoesNotCatchUpWithForgottenEdits() {
+        long edits = keyed.table().edits().count();
+        keyed.produce(1);
+        try (Publisher publisher = new Publisher(keyed.context("publisher"), LOG, Duration.ZERO)) {
+            assertThatThrownBy(publisher::round).hasMessageContaining("gone back");
+        }
+        assertThat(keyed.table().edits().count()).isEqualTo(edits);
+    }
+
+    @Test
+    void forgottenBadRecordsAreNotErased() {
+        KeptBadRecords kept = new KeptBadRecords(screened.context("operator"));
+        assertThat(kept.forEach(record -> {}, unreadable -> {})).isZero();
+        assertThatThrownBy(kept::discard).hasMessageContaining("gone back");
+    }
+
+    @Test
+    void aForgottenRelocationStopsTheWorkersAtTheOldLocation() {
+        assertThat(failuresOfCollector(relocated)).singleElement().asString().contains("gone back", "elsewhere");
+    }
+
+    private static void delete(Shipments shipments, long id) {
+        new TableCorrector(shipments.context("editor"), null).apply(List.of(Correction.deletion(Map.of("id", id))));
+    }
+
+    private static void appendBadRecord(Shipments shipments) {
+        Table table = shipments.table();
+        shipments.stores().log(table, table.source(LOG)).append(0, List.of("not JSON".getBytes(UTF_8)));
     }
 
     private static List<Event> failuresOfCollector(Shipments shipments) {

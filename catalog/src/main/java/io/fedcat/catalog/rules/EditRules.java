@@ -16,7 +16,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -48,16 +47,9 @@ final class EditRules {
                     state, store.name(), edit.token(), new Manifest(edit.manifest(), edit.rows(), edit.schemaId()));
             state = KeyedRules.withNewKeys(state);
         }
-        long count = before.count() + (edit.screened() == null ? 1 : 0);
-        List<DeadFile> dead = deadAfter(before, edit);
-        long killed = dead.stream().mapToLong(DeadFile::origins).sum() - before.deadOrigins();
-        Edits after = new Edits(
-                count,
-                edit.reset() ? count : before.resetAt(),
-                before.written() + edit.rows(),
-                dead,
-                before.setAside()
-                        + (edit.screened() == null ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
+        requireDeadFiles(before, edit);
+        Edits after = edit.appliedTo(before);
+        long killed = after.deadOrigins() - before.deadOrigins();
         draft.put(state.with(store.with(store.files().with(after))));
         if (edit.screened() != null) {
             return new History.Note("edit", edit.token(), Summaries.count(killed, "bad record") + " set aside");
@@ -111,7 +103,7 @@ final class EditRules {
         }
     }
 
-    private static List<DeadFile> deadAfter(Edits before, Edit edit) {
+    private static void requireDeadFiles(Edits before, Edit edit) {
         Map<String, DeadFile> listed = new LinkedHashMap<>();
         before.dead().forEach(file -> listed.put(file.path(), file));
         DeadFile graves = edit.graves() == null ? null : new DeadFile(edit.graves(), 0);
@@ -140,6 +132,5 @@ final class EditRules {
                     "expected a dead file with at least the %d origins that it absorbs; found %d", absorbed, kept);
         }
         Limits.atMost("dead files", listed.size(), Limits.DEAD_FILES);
-        return List.copyOf(listed.values());
     }
 }

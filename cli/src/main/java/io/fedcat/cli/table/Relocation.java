@@ -98,6 +98,9 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
                 claims.add(forced(each.name(), ClaimKind.MOVE));
             }
         }
+        if (files && table.source(source).files().edits().any()) {
+            claims.add(forced(source, ClaimKind.EDIT));
+        }
         return claims;
     }
 

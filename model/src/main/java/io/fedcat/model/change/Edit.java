@@ -7,7 +7,9 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.TableName;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,27 @@ public record Edit(
             boolean reset,
             @Nullable String screened) {
         this(table, source, token, schemaId, editsBefore, readAt, absorbs, dead, manifest, rows, reset, screened, null);
+    }
+
+    /** What a table's edits are once this one has been saved. */
+    public Edits appliedTo(Edits before) {
+        Set<String> absorbed = Set.copyOf(absorbs);
+        List<DeadFile> files = new ArrayList<>(before.dead());
+        files.removeIf(file -> absorbed.contains(file.path()));
+        if (dead != null) {
+            files.add(dead);
+        }
+        if (graves != null) {
+            files.add(new DeadFile(graves, 0));
+        }
+        long count = before.count() + (screened == null ? 1 : 0);
+        long killed = files.stream().mapToLong(DeadFile::origins).sum() - before.deadOrigins();
+        return new Edits(
+                count,
+                reset ? count : before.resetAt(),
+                before.written() + rows,
+                files,
+                before.setAside() + (screened == null ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
     }
 
     public Edit resetting() {

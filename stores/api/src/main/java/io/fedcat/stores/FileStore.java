@@ -12,6 +12,7 @@ import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
+import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
@@ -97,7 +98,7 @@ public interface FileStore extends Store {
     void requireAllFiles(FileBounds bounds);
 
     /**
-     * Checks that the snapshot of these bounds exists, and their first and last manifest. That is enough to tell the store from an
+     * Checks that the snapshot of these bounds exists, their first and last manifest, and their newest dead file. That is enough to tell the store from an
      * empty mount point, another disk or an older copy, and cheap enough for every hand-off.
      *
      * @throws io.fedcat.stores.error.MissingDataException if one does not
@@ -183,6 +184,8 @@ public interface FileStore extends Store {
     Snapshot dropDead(long token, Projection columns, Snapshot base, List<DataFile> files, DeadSet dead);
 
     DeadFiles deadFiles();
+
+    SavedEdits savedEdits();
 
     BadRecordFiles badRecords();
     /** The numbers, from 0, of the rows of an attached file that its snapshot's delete files name. The caller must not change them. */

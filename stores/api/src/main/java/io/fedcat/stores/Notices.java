@@ -23,6 +23,8 @@ public final class Notices {
     /** The newest alone would fail every backup that the others do. They only tell the operator more. */
     private static final int KEPT = 100;
 
+    private static final String SAVED = "-saved-";
+
     private final Board board;
     private final String prefix;
     private final Pattern names;
@@ -33,6 +35,11 @@ public final class Notices {
         public boolean outdates(Table table) {
             return table.schema().id() <= version;
         }
+
+        /** Whether the change is known to have been saved since the table's last restore, and this value of the table lacks it. */
+        public boolean wasSavedAfter(Table table) {
+            return name.contains(SAVED) && version >= table.restoredAt() && outdates(table);
+        }
     }
 
     public Notices(Stores stores, Table table, Source source) {
@@ -42,7 +49,16 @@ public final class Notices {
     }
 
     public Notice post(long version, String text) {
-        Notice notice = new Notice(prefix + version + "-" + UUID.randomUUID(), version, printable(text));
+        return post(version, "-", text);
+    }
+
+    /** For a change that has been saved at this version. */
+    public void postSaved(long version, String text) {
+        removeSupersededBy(post(version - 1, SAVED, text));
+    }
+
+    private Notice post(long version, String infix, String text) {
+        Notice notice = new Notice(prefix + version + infix + UUID.randomUUID(), version, printable(text));
         board.post(notice.name(), notice.text().getBytes(UTF_8));
         return notice;
     }

@@ -11,6 +11,7 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The bad records that a table had set aside at one moment. */
 public final class KeptBadRecords {
+    private final WorkerContext context;
     private final Set<Long> liveTokens;
     private final Table table;
     private final Predicate<Origin> wasSaved;
@@ -32,6 +34,7 @@ public final class KeptBadRecords {
     private final List<String> settled = new ArrayList<>();
 
     public KeptBadRecords(WorkerContext context) {
+        this.context = context;
         TableClient catalog = new TableClient(context);
         Table first = catalog.table();
         this.files = context.stores().files(first, Editor.homeOf(first)).badRecords();
@@ -84,6 +87,8 @@ public final class KeptBadRecords {
 
     /** Deletes the files whose records {@link #forEach} has passed on, and those of commits that were never saved. */
     public void discard() {
+        // To a catalog that has gone back, a saved commit looks like one that never was.
+        ConfirmedRows.requireShown(context, table, Editor.homeOf(table), new TableClient(context).version());
         settled.forEach(files::delete);
         settled.clear();
     }

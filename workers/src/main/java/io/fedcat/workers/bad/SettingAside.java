@@ -1,6 +1,7 @@
 package io.fedcat.workers.bad;
 
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
@@ -114,7 +115,8 @@ public final class SettingAside implements Undecodable {
             // An empty mount point would take the files, and every query would then fail.
             Source home = table.editStore().orElseThrow();
             stores.requireMarker(table, home);
-            store().requireSameStore(home.files());
+            // A salvage sets records aside even if a dead file is lost.
+            store().requireSameStore(home.files().with(Edits.NONE));
         }
         written.add(store().badRecords().write(token, full.count, full.records.toArray()));
     }

@@ -3,8 +3,6 @@ package io.fedcat.workers.bad;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SetBadRecords;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.Source;
@@ -16,10 +14,9 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.turn.Turn;
 import java.util.List;
 
 /** Makes a table's logs set bad records aside from now on, and sets aside those that they have published already. */
@@ -36,8 +33,7 @@ public final class Sweep {
                     catalog.save(List.of(new SetBadRecords(
                             context.table(), catalog.table().schema().id(), log.name(), BadRecords.SET_ASIDE)));
                 }
-                try (Turn turn =
-                        Turn.await(context, Editor.homeOf(catalog.table()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
+                try (EditTurn turn = EditTurn.await(context, catalog.table())) {
                     found += sweep(context.stores(), turn, log.name());
                 }
             }
@@ -45,8 +41,9 @@ public final class Sweep {
         return found;
     }
 
-    private static long sweep(Stores stores, Turn turn, String name) {
-        Table table = turn.table();
+    private static long sweep(Stores stores, EditTurn turn, String name) {
+        StagedEdit staged = turn.begin();
+        Table table = staged.table();
         Source log = table.source(name);
         DeadSet dead = stores.deadRows().of(table);
         SettingAside bad = new SettingAside(stores, table, name, turn.token());
@@ -62,7 +59,7 @@ public final class Sweep {
         }
         DeadSet killed = bad.save();
         if (!killed.isEmpty()) {
-            Edit edit = StagedEdit.of(stores, table, turn.token(), killed, List.of(), 0);
+            Edit edit = staged.killing(killed);
             turn.commit(List.of(edit), killed.size(), killed.size() + " bad records")
                     .ifPresent(refusal -> {
                         bad.abandon();

@@ -51,11 +51,17 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 
-    /** Leaves each file store its count of rows, which must precede freeing their other copies. Returns whether all took it. */
+    /** Leaves each file store its counts of rows and bad records, which must precede freeing their other copies. Returns whether all took it. */
     boolean confirm() {
         try {
             rowsInFiles.forEach((source, rows) ->
                     context.stores().files(table, table.source(source)).confirm(lastToken, rows));
+            if (table.edits().any()) {
+                context.stores()
+                        .files(table, table.editStore().orElseThrow())
+                        .savedEdits()
+                        .note(lastToken, table.edits());
+            }
             return true;
         } catch (StoreException e) {
             context.reportFailure(new StoreException("freed no rows or records of " + table.name(), e));

@@ -2,8 +2,6 @@ package io.fedcat.workers.edit;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -11,12 +9,9 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.event.Step;
 import io.fedcat.workers.keyed.KeyChanges;
-import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -61,7 +56,7 @@ public final class Editor {
         Patience patience = new Patience(context.patience());
         while (!changes.isEmpty()) {
             KeyChanges keys = new KeyChanges(context.stores(), changes);
-            try (Turn turn = Turn.await(context, homeOf(changes.read()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
+            try (EditTurn turn = EditTurn.await(context, changes.read())) {
                 while (!changes.isEmpty()) {
                     Optional<Problem> refusal = commit(turn, changes, keys, alongside);
                     if (refusal.isEmpty()) {
@@ -72,7 +67,7 @@ public final class Editor {
                         throw new CatalogException(refusal.get());
                     }
                     changes = code == ErrorCode.RANGE_CORRECTED
-                            ? ifUncorrected(changes, turn.table()).orElseGet(plan)
+                            ? ifUncorrected(changes, catalog.table()).orElseGet(plan)
                             : plan.get();
                     if (code == ErrorCode.CLAIM_ENDED) {
                         break;
@@ -103,8 +98,10 @@ public final class Editor {
                 : Optional.of(new RowChanges(changes.read(), now.changedAt(), changes.killed(), changes.added()));
     }
 
-    private Optional<Problem> commit(Turn turn, RowChanges changes, KeyChanges keys, Supplier<List<Change>> alongside) {
-        Table table = turn.table();
+    private Optional<Problem> commit(
+            EditTurn turn, RowChanges changes, KeyChanges keys, Supplier<List<Change>> alongside) {
+        StagedEdit staged = turn.begin();
+        Table table = staged.table();
         Table read = changes.read();
         if (table.schema().id() != read.schema().id() || table.restoredAt() != read.restoredAt()) {
             return Optional.of(new Problem(
@@ -120,20 +117,14 @@ public final class Editor {
                     "expected the rows of %s to stay as they were read; found some changed".formatted(table.name())));
         }
         keys.requireStillFree(table);
-        ConfirmedRows.requireShown(context, table, homeOf(table), turn.token());
+
         List<Change> all = new ArrayList<>();
-        all.add(StagedEdit.of(
-                context.stores(),
-                table,
-                turn.token(),
-                killed,
-                StagedEdit.readerOf(changes.added()),
-                killed.isEmpty() ? 0 : changes.version(),
-                keys.graves()));
+        all.add(staged.of(
+                killed, StagedEdit.readerOf(changes.added()), killed.isEmpty() ? 0 : changes.version(), keys.graves()));
         all.addAll(alongside.get());
         long rows = Math.max(killed.size(), changes.addedRows());
         String what = "an edit of " + rows + " rows";
-        turn.report(Step.STAGED, rows, what);
+
         return turn.commit(all, rows, what);
     }
 }

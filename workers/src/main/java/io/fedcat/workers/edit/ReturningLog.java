@@ -1,15 +1,12 @@
 package io.fedcat.workers.edit;
 
-import io.fedcat.client.Blocking;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SourceSpec;
-import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RowCounts.FormerSource;
-import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.LaneVector;
@@ -18,7 +15,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.turn.Turn;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -58,15 +54,10 @@ public record ReturningLog(AttachSource attach, List<FormerSource> formers, Map<
     }
 
     private Outcome<Receipt.Committed> attachWithDeaths(WorkerContext context, Table table) {
-        try (Turn turn = Turn.await(context, table.editStore().orElseThrow().name(), ClaimKind.EDIT, LaneSet.NONE)) {
-            Table now = turn.table();
-            DeadSet dead = context.stores().deadRows().of(now);
-            DeadSet copied = deathsThatStay(dead).minus(dead);
-            return Blocking.await(context.client()
-                    .submit(Commit.of(
-                            context.name(),
-                            StagedEdit.of(context.stores(), now, turn.token(), copied, List.of(), 0),
-                            attach)));
+        try (EditTurn turn = EditTurn.await(context, table)) {
+            StagedEdit staged = turn.begin();
+            DeadSet dead = context.stores().deadRows().of(staged.table());
+            return turn.submit(staged.killing(deathsThatStay(dead).minus(dead)), attach);
         }
     }
 

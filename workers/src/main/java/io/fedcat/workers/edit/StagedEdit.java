@@ -23,33 +23,41 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
-/** Writes the files of an {@link Edit}. Nothing shows them until it has been saved. */
+/** Writes the files of an {@link Edit} of one cut. Nothing shows them until it has been saved. An {@link EditTurn} gives one out. */
 public final class StagedEdit {
-    private StagedEdit() {}
+    private final Stores stores;
+    private final Table table;
+    private final long token;
+
+    StagedEdit(Stores stores, Table table, long token) {
+        this.stores = stores;
+        this.table = table;
+        this.token = token;
+    }
+
+    /** For a salvage, which holds every claim and has made the checks that a damaged store can pass. */
+    public static StagedEdit ofSalvage(Stores stores, Table left, long token) {
+        return new StagedEdit(stores, left, token);
+    }
+
+    /** As read under the edit claim. */
+    public Table table() {
+        return table;
+    }
+
+    /** @param killed none of which is dead in the table */
+    public Edit killing(DeadSet killed) {
+        return of(killed, Optional.empty(), 0, new Graves(0));
+    }
 
     /**
-     * @param table as read under the edit claim
      * @param killed none of which is dead in the table
      * @param added with all of the table's columns. Their origins are replaced.
      * @param readAt see {@link Edit#readAt}
+     * @param graves of the keys that it deletes from a keyed table
      */
-    public static Edit of(Stores stores, Table table, long token, DeadSet killed, List<Batch> added, long readAt) {
-        return of(stores, table, token, killed, readerOf(added), readAt, new Graves(0));
-    }
-
-    /** @param graves of the keys that it deletes from a keyed table */
-    public static Edit of(
-            Stores stores,
-            Table table,
-            long token,
-            DeadSet killed,
-            Optional<BatchReader> added,
-            long readAt,
-            Graves graves) {
-        return of(
-                stores,
-                table,
-                token,
+    public Edit of(DeadSet killed, Optional<BatchReader> added, long readAt, Graves graves) {
+        return write(
                 killed,
                 store -> added.flatMap(rows -> store.write(
                         token,
@@ -60,23 +68,13 @@ public final class StagedEdit {
     }
 
     /** @param writing gives its rows the origins from {@link Edits#written} on */
-    public static Edit adding(Stores stores, Table table, long token, Function<FileStore, Optional<Manifest>> writing) {
-        return of(stores, table, token, DeadSet.NONE, writing, 0, new Graves(0));
+    public Edit adding(Function<FileStore, Optional<Manifest>> writing) {
+        return write(DeadSet.NONE, writing, 0, new Graves(0));
     }
 
-    private static Edit of(
-            Stores stores,
-            Table table,
-            long token,
-            DeadSet killed,
-            Function<FileStore, Optional<Manifest>> writing,
-            long readAt,
-            Graves graves) {
+    private Edit write(DeadSet killed, Function<FileStore, Optional<Manifest>> writing, long readAt, Graves graves) {
         Source home = table.editStore().orElseThrow();
         FileStore store = stores.files(table, home);
-        // An empty mount point would take the files, and every query would then fail.
-        stores.requireMarker(table, home);
-        store.requireSameStore(home.files());
         Edits edits = table.edits();
         List<DeadFile> absorbed = unscreenedAbsorbedBy(killed.size(), edits.ofOrigins());
         DeadFile dead = killed.isEmpty()

@@ -5,7 +5,6 @@ import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.KeyedDefinition;
@@ -15,9 +14,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
-import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.util.List;
@@ -41,15 +39,15 @@ public final class Rekeying {
                 .map(Source::name)
                 .findAny();
         Optional<Turn> publishing = log.map(name -> Turn.seize(context, name, ClaimKind.WRITE));
-        try (Turn turn = Turn.await(context, Editor.homeOf(first).name(), ClaimKind.EDIT, LaneSet.NONE)) {
-            Table table = turn.table();
+        try (EditTurn turn = EditTurn.await(context, first)) {
+            StagedEdit staged = turn.begin();
+            Table table = staged.table();
             Table keyed = keyed(table, upsert);
             DeadSet losers = Duplicates.of(context.stores(), keyed);
             if (!losers.isEmpty() && !mayDrop) {
                 return losers.size();
             }
-            ConfirmedRows.requireShown(context, table, Editor.homeOf(table), turn.token());
-            Edit edit = StagedEdit.of(context.stores(), table, turn.token(), losers, List.of(), 0);
+            Edit edit = staged.killing(losers);
             boolean keepsOrder =
                     table.schema().orderColumns().equals(keyed.schema().orderColumns());
             LaneVector end = log.map(name -> table.source(name).lanes().end()).orElse(LaneVector.EMPTY);

@@ -102,10 +102,9 @@ public final class Resolution {
      *
      * @param setAside the new positions that another edit of that commit kills
      */
-    public Edit stage(Stores stores, long editToken, DeadSet setAside) {
+    public Edit stage(Stores stores, StagedEdit staged, DeadSet setAside) {
         Optional<BatchReader> completed = completions.rows(stores, withRecords());
-        return StagedEdit.of(
-                stores, table, editToken, killed.build().minus(index.dead()).minus(setAside), completed, 0, graves);
+        return staged.of(killed.build().minus(index.dead()).minus(setAside), completed, 0, graves);
     }
 
     /** How many records were older than their key's row or grave, as in a replay. */

@@ -4,8 +4,6 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.SetProgress;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -17,13 +15,11 @@ import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.StagedEdit;
-import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.SideBySide;
 import io.fedcat.workers.turn.TableClient;
-import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -181,8 +177,9 @@ public final class Load {
 
     private Optional<Problem> commit(
             Staging staging, List<DataFile> staged, List<Section> sections, List<Section> input) {
-        try (Turn turn = Turn.await(context, Editor.homeOf(catalog.table()).name(), ClaimKind.EDIT, LaneSet.NONE)) {
-            Table table = loadable(turn.table());
+        try (EditTurn turn = EditTurn.await(context, catalog.table())) {
+            StagedEdit files = turn.begin();
+            Table table = loadable(files.table());
             LoadHistory history = LoadHistory.read(context);
             if (!staging.fits(table)) {
                 return Optional.of(new Problem(
@@ -194,23 +191,15 @@ public final class Load {
                         ErrorCode.PROGRESS_CHANGED,
                         "expected to be the only load of these files; found another, which goes on"));
             }
-            ConfirmedRows.requireShown(context, table, Editor.homeOf(table), turn.token());
-            Edit edit = StagedEdit.adding(
-                    context.stores(),
-                    table,
-                    turn.token(),
-                    store -> staged.isEmpty()
-                            ? Optional.empty()
-                            : Optional.of(copy(
-                                    staged,
-                                    store.newFiles(
-                                            turn.token(),
-                                            Projection.all(table, Editor.homeOf(table)),
-                                            staging.layout()),
-                                    table.edits().written())));
+            Edit edit = files.adding(store -> staged.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(copy(
+                            staged,
+                            store.newFiles(turn.token(), Projection.all(table, Editor.homeOf(table)), staging.layout()),
+                            table.edits().written())));
             SetProgress note = history.adding(sections, input);
             String what = "a load of " + edit.rows() + " rows";
-            turn.report(Step.STAGED, edit.rows(), what);
+
             return turn.commit(staged.isEmpty() ? List.of(note) : List.of(edit, note), edit.rows(), what);
         }
     }

@@ -87,12 +87,6 @@ final class IntoFiles implements Target {
 
     /** A write would create the store's directory anew, on whatever disk the path leads to. */
     private void requireSameStore(Table table, long token) {
-        Source source = table.source(name);
-        FileBounds bounds = source.writableFiles();
-        if (source.isUnwritten()) {
-            context.stores().requireMarker(table, source);
-        }
-        context.stores().files(table, source).requireSameStore(bounds);
-        ConfirmedRows.requireShown(context, table, source, token);
+        ConfirmedRows.requireWritable(context, table, table.source(name), token);
     }
 }

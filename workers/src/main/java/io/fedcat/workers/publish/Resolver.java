@@ -4,8 +4,6 @@ import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
@@ -21,7 +19,8 @@ import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.bad.SettingAside;
-import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.EditTurn;
+import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.keyed.KeyIndex;
 import io.fedcat.workers.keyed.Resolution;
@@ -135,9 +134,9 @@ final class Resolver {
         Source log = attempt.log;
         List<LaneRange> grown = attempt.grown;
         NewChanges changes = attempt.changes;
-        Source home = Editor.homeOf(decodedUnder);
-        try (Turn editing = Turn.await(context.withListener(event -> {}), home.name(), ClaimKind.EDIT, LaneSet.NONE)) {
-            Table table = editing.table();
+        try (EditTurn editing = EditTurn.await(context.withListener(event -> {}), decodedUnder)) {
+            StagedEdit staged = editing.begin();
+            Table table = staged.table();
             if (table.schema().id() != decodedUnder.schema().id()
                     || table.restoredAt() != decodedUnder.restoredAt()
                     || !table.source(log.name())
@@ -153,16 +152,16 @@ final class Resolver {
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
-            Edit edit = resolution.stage(context.stores(), editing.token(), setAside);
+            Edit edit = resolution.stage(context.stores(), staged, setAside);
             Publish publish = new Publish(
                     table.name(), log.name(), turn.token(), table.schema().id(), grown, changes.identity());
             String what = positions(grown) + " positions"
                     + (resolution.outdated() == 0 ? "" : ", " + resolution.outdated() + " of them outdated");
-            turn.report(Step.STAGED, positions(grown), what);
+
             List<Change> all = setAside.isEmpty()
                     ? List.of(edit, publish)
                     : List.of(edit, publish, attempt.screening.edit(table, setAside));
-            Optional<Problem> refusal = turn.commit(all, Step.PUBLISHED, positions(grown), what);
+            Optional<Problem> refusal = editing.commit(turn, all, Step.PUBLISHED, positions(grown), what);
             if (refusal.isEmpty()) {
                 keys.apply(resolution, edit);
                 warnOfIncomplete(resolution.incomplete());

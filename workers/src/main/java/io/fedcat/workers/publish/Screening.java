@@ -12,6 +12,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,11 +56,16 @@ public final class Screening {
         DeadSet origins = bad.save();
         return origins.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Screening(context, log.name(), token).edit(table, origins));
+                : Optional.of(new Screening(context, log.name(), token).write(table, origins));
     }
 
     /** @param bad positions that the same commit publishes, at least one */
     Edit edit(Table table, DeadSet bad) {
+        ConfirmedRows.requireWritable(context, table, table.editStore().orElseThrow(), token);
+        return write(table, bad);
+    }
+
+    private Edit write(Table table, DeadSet bad) {
         Source home = table.editStore().orElseThrow();
         List<DeadFile> screened =
                 table.edits().dead().stream().filter(DeadFile::wasScreened).toList();

@@ -49,7 +49,7 @@ final class KeyedSalvage {
                 .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
                 .findAny()
                 .map(publish -> resolve(stores, left, token, publish))
-                .orElseGet(() -> StagedEdit.of(stores, left, token, DeadSet.NONE, List.of(), 0));
+                .orElseGet(() -> StagedEdit.ofSalvage(stores, left, token).killing(DeadSet.NONE));
         return edit.resetting();
     }
 
@@ -64,7 +64,7 @@ final class KeyedSalvage {
             resolution.add(kept, stores.log(left, log).batches(kept, columns));
         }
         bad.save();
-        return resolution.stage(stores, token, DeadSet.NONE);
+        return resolution.stage(stores, StagedEdit.ofSalvage(stores, left, token), DeadSet.NONE);
     }
 
     /** The table less what a change gives up. */

@@ -170,10 +170,8 @@ public final class TableSalvager {
         FileBounds bounds = source.files();
         Snapshot next = store.salvage(token, Projection.all(table, source), bounds);
         long rows = store.count(bounds.with(next, List.of()));
-        if (rows < store.confirmedRows(token)) {
-            // Before the commit, or the table would then look like one whose catalog has gone back.
-            store.confirm(token, rows);
-        }
+        // Before the commit, or the table would then look like one whose catalog has gone back.
+        store.confirm(token, rows);
         return new Fold(
                 table.name(),
                 source.name(),

@@ -1,11 +1,13 @@
 package io.fedcat.workers.salvage;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,7 +31,8 @@ final class Turns implements AutoCloseable {
                     all.seize(context, source, ClaimKind.MOVE);
                 }
             }
-            if (table.edits().any() || table.keyed()) {
+            if (table.editStore().isPresent()
+                    && new TableClient(context).level().has(FormatLevel.LEVEL_12)) {
                 all.seize(context, table.editStore().orElseThrow(), ClaimKind.EDIT);
             }
             ConfirmedRows.ownFileStores(table).forEach(source -> all.seize(context, source, ClaimKind.WRITE));

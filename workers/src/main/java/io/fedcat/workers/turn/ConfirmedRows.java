@@ -5,8 +5,10 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Notices;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
+import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
@@ -17,7 +19,7 @@ import java.util.Optional;
 /**
  * Notices a catalog that has gone back to an older state, as a sole voter's does when its disk is put back. Such a catalog takes the
  * files of the hand-offs that it has forgotten for orphans, though they may be the only copy of their rows. Its tokens catch up
- * sooner or later. Its count of rows cannot, because the movers stop too. In a row store it would take the last write that it has
+ * sooner or later. Its counts of rows and edits cannot, because all who raise them stop too. In a row store it would take the last write that it has
  * forgotten for an abandoned one, so writers confirm their revisions there, and stop likewise.
  */
 public final class ConfirmedRows {
@@ -50,14 +52,13 @@ public final class ConfirmedRows {
         if (source.kind() != SourceKind.ROWS) {
             return;
         }
+        requireNotRelocated(context, table, source);
         Map<Integer, Long> confirmed = context.stores().rows(table, source).confirmedRevisions(table.restoredAt());
         if (firstBehind(source, confirmed).isEmpty()) {
             return;
         }
         // Other writers may have gone on since our cut, so only one that is read now can prove anything.
-        new TableClient(context)
-                .tableUnlessDropped()
-                .filter(same -> same.id() == table.id() && same.restoredAt() == table.restoredAt())
+        readAgain(context, table)
                 .flatMap(same -> same.find(source.name()))
                 .filter(same -> same.kind() == SourceKind.ROWS)
                 .ifPresent(now -> firstBehind(now, confirmed).ifPresent(lane -> {
@@ -117,7 +118,7 @@ public final class ConfirmedRows {
     }
 
     /**
-     * Checks that the table shows at least as many rows in one of its own file stores as a collector has confirmed there.
+     * Checks that the table shows at least as many rows, edits and bad records in one of its own file stores as were confirmed there.
      *
      * @param token any that the catalog has issued, or its version
      * @throws StoreException if it shows fewer, or a restored catalog has taken the store over
@@ -125,6 +126,8 @@ public final class ConfirmedRows {
     public static void requireShown(WorkerContext context, Table table, Source source, long token) {
         FileStore store = context.stores().files(table, source);
         long confirmed = store.confirmedRows(token);
+        requireEditsShown(context, table, source, store.savedEdits().counts());
+        requireNotRelocated(context, table, source);
         if (confirmed > 0 && count(store, source, confirmed) < confirmed) {
             // The count may be of a later cut than ours, so only one that is read after it can prove anything.
             long now = new TableClient(context)
@@ -138,6 +141,57 @@ public final class ConfirmedRows {
                             "'%s' was relocated or removed while it was being checked".formatted(source.name())));
             require(source.name(), confirmed, now);
         }
+    }
+
+    /**
+     * What must precede every write to a file store, and every erasure there. An empty mount point or an older copy would take the
+     * files, and every query would then fail. And the writes of a catalog that has gone back would hide that it has.
+     */
+    public static void requireWritable(WorkerContext context, Table table, Source source, long token) {
+        context.stores().requireMarker(table, source);
+        requireShown(context, table, source, token);
+        context.stores().files(table, source).requireSameStore(source.writableFiles());
+    }
+
+    private static void requireEditsShown(WorkerContext context, Table table, Source source, SavedEdits.Counts saved) {
+        if (!saved.exceed(SavedEdits.Counts.of(source.files().edits()))) {
+            return;
+        }
+        readAgain(context, table)
+                .flatMap(same -> same.find(source.name()))
+                .filter(same -> same.kind() == SourceKind.FILES)
+                .map(same -> SavedEdits.Counts.of(same.files().edits()))
+                .filter(saved::exceed)
+                .ifPresent(shown -> {
+                    throw new StoreException(
+                            ("expected '%s' to show the %d edits and %d bad records that were saved there; found %d and %d. The catalog has gone back"
+                                            + " to an older state, and the files that it has forgotten may be their only copy. %s")
+                                    .formatted(
+                                            source.name(),
+                                            saved.edits(),
+                                            saved.setAside(),
+                                            shown.edits(),
+                                            shown.setAside(),
+                                            WAY_OUT));
+                });
+    }
+
+    private static void requireNotRelocated(WorkerContext context, Table table, Source source) {
+        for (Notices.Notice notice : new Notices(context.stores(), table, source).read()) {
+            if (notice.wasSavedAfter(table)
+                    && readAgain(context, table).filter(notice::wasSavedAfter).isPresent()) {
+                throw new StoreException(
+                        ("expected %s to have the change that was saved at version %d (%s); found none. The catalog has gone back to an"
+                                        + " older state, and the new location may have the only copy of later rows. %s")
+                                .formatted(table.name(), notice.version() + 1, notice.text(), WAY_OUT));
+            }
+        }
+    }
+
+    private static Optional<Table> readAgain(WorkerContext context, Table table) {
+        return new TableClient(context)
+                .tableUnlessDropped()
+                .filter(same -> same.id() == table.id() && same.restoredAt() == table.restoredAt());
     }
 
     /** @param shown what a cut shows that was read after the count was confirmed */

@@ -61,11 +61,35 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
     }
 
     /**
-     * Opens no store unless a notice is needed.
+     * Opens no store unless a notice is needed, or a source is relocated.
      *
      * @param table as of the schema that the change names
      */
     public Outcome<Receipt.Committed> commit(Table table, Change change) {
+        Outcome<Receipt.Committed> outcome = commitAfterNotices(table, change);
+        if (change instanceof RelocateSource relocation && outcome instanceof Outcome.Saved) {
+            markAsLeft(table, relocation, outcome.orThrow().version());
+        }
+        return outcome;
+    }
+
+    /** A catalog that goes back to before the relocation knows only the old location, which shows none of the later writes. */
+    private void markAsLeft(Table table, RelocateSource relocation, long version) {
+        Source old = table.source(relocation.source());
+        if (old.kind() == SourceKind.LOG || old.showsAttachedTable()) {
+            return;
+        }
+        try {
+            stores.requireMarker(table, old);
+            stores.requireSound(table, old);
+            new Notices(stores, table, old).postSaved(version, textOf(relocation));
+        } catch (StoreException e) {
+            // A store that is gone fails such a catalog's workers by itself.
+            LOG.debug("could not mark the old location of '{}'", old.name(), e);
+        }
+    }
+
+    private Outcome<Receipt.Committed> commitAfterNotices(Table table, Change change) {
         Outcome<Receipt.Committed> plain = submit(table, change);
         if (!lacksNotice(plain) || !(change instanceof Noticeable noticeable)) {
             return plain;

@@ -24,11 +24,12 @@ record Confirmations(SupportsPrefixOperations io, Layout layout) {
         return highest(list(), fence).rows();
     }
 
-    void raise(long token, long rows, long fence) {
+    /** @param salvagedAt a note from before this token may be overtaken by a frozen worker's, so it cannot stand in for the new one */
+    void raise(long token, long rows, long fence, long salvagedAt) {
         List<Note> notes = list();
         Note highest = highest(notes, fence);
         Note next = new Note(token, rows);
-        if (rows != highest.rows() && RANK.compare(next, highest) > 0) {
+        if ((rows != highest.rows() || highest.token() < salvagedAt) && RANK.compare(next, highest) > 0) {
             EmptyFile.create(io, layout.newConfirmation(token, rows));
             notes.stream().filter(note -> RANK.compare(note, next) < 0).forEach(this::delete);
         }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +64,7 @@ final class DataFileCensus {
                         .formatted(layout.resolve(file.location()), file.fileSizeInBytes(), found));
     }
 
-    private Map<String, Long> lengthsIn(String directory) {
+    Map<String, Long> lengthsIn(String directory) {
         return listed.computeIfAbsent(directory, this::list);
     }
 
@@ -73,7 +74,14 @@ final class DataFileCensus {
 
     private Map<String, Long> list(String directory) {
         Map<String, Long> lengths = new HashMap<>();
-        io.listPrefix(directory).forEach(file -> lengths.put(Layout.nameOf(file.location()), file.size()));
+        try {
+            io.listPrefix(directory).forEach(file -> lengths.put(Layout.nameOf(file.location()), file.size()));
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not list " + directory, e);
+        }
         return lengths;
     }
 }

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.RowLayout;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -25,6 +26,7 @@ import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
+import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
@@ -54,6 +56,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -89,6 +92,7 @@ final class IcebergStore implements FileStore {
     private final ManifestCache manifests = new ManifestCache();
     private final AttachedFiles attachedFiles;
     private final IcebergDeadFiles deadFiles;
+    private final EditNotes editNotes;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -101,6 +105,7 @@ final class IcebergStore implements FileStore {
         this.readBack = new ReadBack(io, layout);
         this.misread = new MisreadFiles(layout, true);
         this.confirmations = new Confirmations(io, layout);
+        this.editNotes = new EditNotes(io, layout, tenancy.restoredAt(), this::admit);
     }
 
     @Override
@@ -240,6 +245,10 @@ final class IcebergStore implements FileStore {
                         outermost.map(manifest -> layout.resolveManifest(manifest.path())))
                 .distinct()
                 .forEach(this::requireExists);
+        List<DeadFile> dead = bounds.edits().dead();
+        if (!dead.isEmpty()) {
+            requireExists(deadFiles.pathOf(dead.get(dead.size() - 1)));
+        }
     }
 
     private void requireExists(String path) {
@@ -404,6 +413,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public SavedEdits savedEdits() {
+        return editNotes;
+    }
+
+    @Override
     public List<String> everyFileOfRows() {
         return attempt(
                 "list",
@@ -474,8 +488,14 @@ final class IcebergStore implements FileStore {
             }
             // They go first, or a pass that is cut short would leave fewer rows than were confirmed.
             confirmations.deleteUpTo(source.lastToken());
+            long keptBelow = fence.keptBelow();
+            LongPredicate mayGo = token -> keptBelow <= token && token <= source.lastToken();
+            if (keptBelow == 0) {
+                // An export needs them to tell which of the kept rows are dead.
+                editNotes.delete(mayGo);
+            }
             badRecords().names().stream()
-                    .filter(name -> FileToken.of(name).orElse(Long.MAX_VALUE) <= source.lastToken())
+                    .filter(name -> FileToken.of(name).stream().anyMatch(mayGo))
                     .forEach(badRecords()::delete);
             return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
                     + cache.deleteBelow(source.version());
@@ -574,7 +594,7 @@ final class IcebergStore implements FileStore {
     public void confirm(long token, long rows) {
         admit(token);
         attempt("write to", () -> {
-            confirmations.raise(token, rows, fence.highest());
+            confirmations.raise(token, rows, fence.highest(), fence.keptBelow());
             return rows;
         });
     }

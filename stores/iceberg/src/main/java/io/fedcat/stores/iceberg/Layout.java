@@ -165,6 +165,17 @@ final class Layout {
         return confirmations() + FileToken.prefix(token) + rows;
     }
 
+    String editNotes() {
+        return home + "/edits/";
+    }
+
+    String newEditNote(long token, String suffix) {
+        if (isLocal) {
+            create(List.of(editNotes()));
+        }
+        return editNotes() + newName(token, suffix);
+    }
+
     boolean isOwn(String path) {
         return path.startsWith(home + "/");
     }

@@ -1,0 +1,30 @@
+package io.fedcat.stores.dead;
+
+import io.fedcat.model.table.Edits;
+
+/**
+ * A file store's own evidence of the edits that the catalog has saved. Their files do not show that, and may be the only copy of rows,
+ * deaths and bad records. Each restore of the table begins anew.
+ */
+public interface SavedEdits {
+    /** Neither ever falls, not even in a salvage. */
+    record Counts(long edits, long setAside) {
+        public static Counts of(Edits edits) {
+            return new Counts(edits.count(), edits.setAside());
+        }
+
+        public boolean exceed(Counts other) {
+            return edits > other.edits || setAside > other.setAside;
+        }
+    }
+
+    /**
+     * Notes durably what a cut has shown, unless that or a later one has been noted.
+     *
+     * @param token one of the caller's catalog
+     */
+    void note(long token, Edits shown);
+
+    /** The highest that have been noted since the table's last restore. */
+    Counts counts();
+}
