@@ -56,8 +56,8 @@ final class BackUpAndRestore implements Step {
 
         world.restore(backup.file(), world.model().at(version));
         long first = world.observer().version();
-        // Nothing leads a restored table to a log that was attached after its backup.
-        laterRows.owe(world, lost, log.equals(world.sourceOf(SourceKind.LOG).location()) ? List.of() : inLog);
+        laterRows.owe(
+                world, lost, inLog, !log.equals(world.sourceOf(SourceKind.LOG).location()));
         world.observer().look();
 
         Job.Exit check = world.operateAfterCrash("backup check @");

@@ -36,22 +36,26 @@ final class LaterRows {
     /**
      * @param status which write of the row it was
      * @param since the first version of the restore that took it
+     * @param onlyInLog whether it had not left the log by then
      */
-    private record Owed(long id, String status, long since) {}
+    private record Owed(long id, String status, long since, boolean onlyInLog) {}
 
     private final List<Owed> owed = new ArrayList<>();
     private int storesGoneBack;
 
-    /** Is called just after a restore. */
-    void owe(World world, State lost, List<Long> except) {
+    /**
+     * Is called just after a restore.
+     *
+     * @param leavesLog whether the backup is from before the log was attached. Nothing leads the restored table to such a log.
+     */
+    void owe(World world, State lost, List<Long> inLog, boolean leavesLog) {
         forgiveIfAStoreWentBack(world);
         owed.removeIf(row -> lost.statuses().contains(row.status));
         long since = world.observer().version();
-        lost.rows().forEach((id, row) -> {
-            if (!except.contains(id)) {
-                owed.add(new Owed(id, String.valueOf(row.get(Column.STATUS.serial())), since));
-            }
-        });
+        lost.rows()
+                .forEach((id, row) -> owed.add(
+                        new Owed(id, String.valueOf(row.get(Column.STATUS.serial())), since, inLog.contains(id))));
+        owed.removeIf(row -> leavesLog && row.onlyInLog);
     }
 
     void exportAndPerhapsDiscard(World world) {
