@@ -134,6 +134,10 @@
                   <pattern>com.google.protobuf</pattern>
                   <shadedPattern>shaded.fedcat.protobuf</shadedPattern>
                 </relocation>
+                <relocation>
+                  <pattern>com.google.rpc</pattern>
+                  <shadedPattern>shaded.fedcat.rpc</shadedPattern>
+                </relocation>
               </relocations>
             </configuration>
           </execution>

@@ -138,6 +138,12 @@
                     <exclude>META-INF/*-LICENSE</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <artifact>com.google.api.grpc:proto-google-common-protos</artifact>
+                  <includes>
+                    <include>com/google/type/**</include>
+                  </includes>
+                </filter>
               </filters>
               <!-- Spark, or its users' other jars, bring other versions of these. Our Jackson stops it from starting.
                    Kafka keeps its names, since settings such as sasl.jaas.config name its classes. -->
@@ -153,6 +159,10 @@
                 <relocation>
                   <pattern>com.google.protobuf.</pattern>
                   <shadedPattern>io.fedcat.shaded.com.google.protobuf.</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.google.type.</pattern>
+                  <shadedPattern>io.fedcat.shaded.com.google.type.</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>io.airlift.</pattern>

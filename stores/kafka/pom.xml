@@ -34,6 +34,12 @@
       <version>3.25.5</version>
     </dependency>
     <dependency>
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <!-- For google/type. This version was generated for the Protobuf above. -->
+      <version>2.51.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>

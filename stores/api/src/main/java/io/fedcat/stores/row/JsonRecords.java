@@ -216,12 +216,19 @@ public final class JsonRecords {
     private final Projection projection;
     private final JsonShortcut[] shortcuts;
     private final boolean wantsWholeRecords;
+
+    /** A key may be any value, while a record that is no object would be a row of nulls. */
+    private final boolean wantsWholeKeys;
+
     private final JsonPath root;
     private final JsonPath ofStamp;
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
         this.wantsWholeRecords = projection.fields().equals(List.of(Projection.WHOLE_RECORD));
+        this.wantsWholeKeys = projection.isOfKey()
+                && projection.logFields().stream()
+                        .allMatch(field -> field.path().isEmpty());
         this.shortcuts = new JsonShortcut[projection.size()];
         Arrays.setAll(shortcuts, column -> JsonShortcut.of(projection, column));
         this.root = JsonPath.rootOf(projection);
@@ -255,10 +262,11 @@ public final class JsonRecords {
                 : 0;
         Decoding record = new Decoding(lane, position, bytes, offset + skipped, batch);
         try (JsonParser json = JSON.createParser(bytes, offset + skipped, length - skipped)) {
-            if (json.nextToken() != JsonToken.START_OBJECT) {
+            JsonToken first = json.nextToken();
+            if (first == null || (first != JsonToken.START_OBJECT && !wantsWholeKeys)) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
-            record.read(json, JsonToken.START_OBJECT, root, false);
+            record.read(json, first, root, false);
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }

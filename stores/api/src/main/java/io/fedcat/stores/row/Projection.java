@@ -53,6 +53,7 @@ public final class Projection {
     private final @Nullable ChangeRecords through;
 
     private final boolean looksIntoPayload;
+    private final boolean isOfKey;
 
     /** Threads may race to set it, since any of their immutable values will do. */
     private @Nullable JsonRecords json;
@@ -72,6 +73,7 @@ public final class Projection {
             boolean looksIntoPayload) {
         this.changes = changes;
         this.looksIntoPayload = looksIntoPayload;
+        this.isOfKey = false;
         this.through = changes == null
                         && source.kind() == SourceKind.LOG
                         && table.schema().recordFormat() == Upsert.Format.DEBEZIUM
@@ -102,6 +104,7 @@ public final class Projection {
         this.changes = null;
         this.through = null;
         this.looksIntoPayload = whole.looksIntoPayload;
+        this.isOfKey = true;
         this.stampPrefix = whole.stampPrefix;
         this.table = whole.table;
         this.schemaId = whole.schemaId;
@@ -141,6 +144,7 @@ public final class Projection {
         this.changes = same.changes;
         this.through = same.through;
         this.looksIntoPayload = same.looksIntoPayload;
+        this.isOfKey = same.isOfKey;
     }
 
     /** Every column, in the schema's order. */
@@ -244,6 +248,11 @@ public final class Projection {
     /** Whether paths also begin inside {@code payload}, where Kafka Connect puts JSON that it sends with a schema. */
     boolean looksIntoPayload() {
         return looksIntoPayload;
+    }
+
+    /** Whether it came from {@link #inKey}. */
+    boolean isOfKey() {
+        return isOfKey;
     }
 
     /** One for each column. */

@@ -6,6 +6,7 @@ import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.stores.propose.Shape;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.avro.LogicalTypes;
@@ -25,11 +26,16 @@ final class AvroShapes {
 
     private AvroShapes() {}
 
+    /** A union has the fields of all its records. */
     static Map<String, Shape> fieldsOf(Schema schema) {
-        if (schema.getType() != Schema.Type.RECORD) {
-            throw new IllegalArgumentException("expected an Avro record; found " + schema.getName());
-        }
-        return new AvroShapes().fields(schema);
+        AvroShapes shapes = new AvroShapes();
+        return (schema.isUnion() ? schema.getTypes() : List.of(schema))
+                .stream()
+                        .filter(branch -> branch.getType() == Schema.Type.RECORD)
+                        .map(shapes::fields)
+                        .reduce(Shape::union)
+                        .orElseThrow(() ->
+                                new IllegalArgumentException("expected an Avro record; found " + schema.getName()));
     }
 
     private Map<String, Shape> fields(Schema record) {

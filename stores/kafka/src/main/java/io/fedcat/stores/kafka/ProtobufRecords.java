@@ -11,6 +11,8 @@ import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.LogField.Format;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Encoded;
 import io.fedcat.stores.row.Projection;
@@ -60,6 +62,8 @@ final class ProtobufRecords {
                             : inColumn(found, field.format(), columns.types().get(i));
                 }
             }
+        } catch (StoreException ofTheSchema) {
+            throw new UnreadableRecordException(lane, position, ofTheSchema);
         } catch (IOException | RuntimeException e) {
             // Bad bytes, and a well-known type that is out of its range, are reported by exceptions of many kinds.
             throw columns.misfit(lane, position, "expected a Protobuf message of its schema; " + e);
@@ -83,7 +87,7 @@ final class ProtobufRecords {
 
     /** Only what lies on the path is converted, so no other value can fail the record. */
     private static @Nullable Object find(Message message, String path) {
-        ProtobufValues.requireDefined(message);
+
         int dot = path.indexOf('.');
         FieldDescriptor field = message.getDescriptorForType().findFieldByName(dot < 0 ? path : path.substring(0, dot));
         if (field == null || dot < 0) {
@@ -91,7 +95,8 @@ final class ProtobufRecords {
         }
         String rest = path.substring(dot + 1);
         boolean isMessage = !field.isRepeated() && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
-        if (isMessage && !field.getMessageType().getFullName().equals("google.protobuf.Struct")) {
+        if (isMessage && !ProtobufValues.holdsJson(field.getMessageType())) {
+            ProtobufValues.requireDefined(message, field);
             return message.hasField(field) ? find((Message) message.getField(field), rest) : null;
         }
         return AvroRecords.find(ProtobufValues.of(message, field), rest);

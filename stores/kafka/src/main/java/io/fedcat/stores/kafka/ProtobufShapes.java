@@ -60,7 +60,7 @@ final class ProtobufShapes {
         if (ProtobufValues.isWrapper(message)) {
             return single(message.findFieldByNumber(1));
         }
-        return switch (ProtobufValues.nameOf(message)) {
+        return switch (message.getFullName()) {
             case "google.protobuf.Timestamp" -> Shape.of(Kind.TIMESTAMPTZ);
             case "google.type.Date" -> Shape.of(Kind.DATE);
             case "google.type.TimeOfDay" -> Shape.of(Kind.TIME);

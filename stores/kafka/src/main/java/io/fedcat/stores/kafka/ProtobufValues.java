@@ -6,9 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.UnknownFieldSet;
+import io.fedcat.stores.error.StoreException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -23,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Protobuf's values as plain ones: a message or a map is a {@link Map}, a repeated field a {@link List}, and a well-known type what it stands for. */
 final class ProtobufValues {
     private static final JsonMapper JSON = new JsonMapper();
+    private static final double EXACT_IN_A_DOUBLE = 0x1p53;
 
     private ProtobufValues() {}
 
     /** A field that was not sent is null if it can tell, and otherwise has its default, as in every Protobuf library. */
     static @Nullable Object of(Message parent, FieldDescriptor field) {
+        requireDefined(parent, field);
         if (field.isMapField()) {
             Map<String, @Nullable Object> entries = new LinkedHashMap<>();
             for (Object entry : (List<?>) parent.getField(field)) {
@@ -45,34 +46,42 @@ final class ProtobufValues {
     }
 
     static @Nullable Object of(Message message) {
-        return switch (nameOf(message.getDescriptorForType())) {
+        return switch (message.getDescriptorForType().getFullName()) {
             case "google.protobuf.Timestamp" ->
                 Instant.ofEpochSecond((Long) numbered(message, 1), (Integer) numbered(message, 2));
             case "google.type.Date" -> LocalDate.of(intIn(message, 1), intIn(message, 2), intIn(message, 3));
             case "google.type.TimeOfDay" ->
                 LocalTime.of(intIn(message, 1), intIn(message, 2), intIn(message, 3), intIn(message, 4));
-            case "confluent.type.Decimal" ->
-                new BigDecimal(
-                        onTheWire(message, 1).getLengthDelimitedList().stream()
-                                .filter(unscaled -> !unscaled.isEmpty())
-                                .map(unscaled -> new BigInteger(unscaled.toByteArray()))
-                                .reduce(BigInteger.ZERO, (earlier, later) -> later),
-                        intIn(message, 3));
+            case "confluent.type.Decimal" -> {
+                byte[] unscaled = (byte[]) numbered(message, 1);
+                yield new BigDecimal(
+                        unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled), intIn(message, 3));
+            }
             case "google.protobuf.Struct", "google.protobuf.ListValue" -> numbered(message, 1);
             case "google.protobuf.Value" ->
                 message.getAllFields().keySet().stream()
                         .filter(kind -> kind.getNumber() != 1)
                         .findAny()
                         .map(kind -> of(message, kind))
+                        .map(value -> value instanceof Double number ? asInJson(number) : value)
                         .orElse(null);
             default -> isWrapper(message.getDescriptorForType()) ? numbered(message, 1) : fieldsOf(message);
         };
     }
 
-    /** A type whose file is missing keeps the dot of the reference to it. */
-    static String nameOf(Descriptor type) {
-        String name = type.getFullName();
-        return name.startsWith(".") ? name.substring(1) : name;
+    /** An enum's number lies among the unknown fields if its type is missing. */
+    static void requireDefined(Message parent, FieldDescriptor field) {
+        if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                && (parent.getUnknownFields().hasField(field.getNumber())
+                        || (field.isRepeated() ? parent.getRepeatedFieldCount(field) > 0 : parent.hasField(field)))) {
+            ProtobufFiles.requireDefined(field.getMessageType());
+        }
+    }
+
+    /** Whether it stands for an object in JSON, whose keys are not its own fields. */
+    static boolean holdsJson(Descriptor type) {
+        return type.getFullName().equals("google.protobuf.Struct")
+                || type.getFullName().equals("google.protobuf.Value");
     }
 
     static boolean isWrapper(Descriptor type) {
@@ -87,16 +96,8 @@ final class ProtobufValues {
         }
     }
 
-    /** The fields of a type whose file is missing would all read as null. */
-    static void requireDefined(Message message) {
-        if (message.getDescriptorForType().getFile().getName().endsWith(".placeholder.proto")) {
-            throw new IllegalArgumentException("the registry does not define "
-                    + message.getDescriptorForType().getFullName());
-        }
-    }
-
     private static Map<String, Object> fieldsOf(Message message) {
-        requireDefined(message);
+
         Map<String, Object> fields = new LinkedHashMap<>();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             Object value = of(message, field);
@@ -126,25 +127,23 @@ final class ProtobufValues {
     private static Object numbered(Message message, int number) {
         FieldDescriptor field = message.getDescriptorForType().findFieldByNumber(number);
         if (field == null) {
-            throw new IllegalArgumentException("the registry does not define "
-                    + message.getDescriptorForType().getFullName());
+            throw new StoreException("expected the registry's %s to have the field %s; found none"
+                    .formatted(message.getDescriptorForType().getFullName(), number));
         }
         return field.isRepeated() ? of(message, field) : single(message.getField(field), field);
     }
 
     private static int intIn(Message message, int number) {
-        return onTheWire(message, number).getVarintList().stream()
-                .reduce(0L, (earlier, later) -> later)
-                .intValue();
+        return (Integer) numbered(message, number);
     }
 
-    /** A registry need not give the files of the types that it knows by itself. */
-    private static UnknownFieldSet.Field onTheWire(Message message, int number) {
-        try {
-            return UnknownFieldSet.parseFrom(message.toByteString()).getField(number);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException(e);
+    /** A {@code Value} keeps every number as a double. One that is exactly a whole number fits the columns that such a number does. */
+    private static Object asInJson(Double number) {
+        long whole = number.longValue();
+        if (Math.abs(number) <= EXACT_IN_A_DOUBLE && number.equals((double) whole)) {
+            return whole;
         }
+        return number;
     }
 
     private static @Nullable Object withTimesAsText(@Nullable Object value) {

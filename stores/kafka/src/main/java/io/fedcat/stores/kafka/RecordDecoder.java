@@ -131,7 +131,7 @@ final class RecordDecoder {
                             .orElseThrow(() -> columns.misfit(
                                     lane,
                                     position,
-                                    "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
+                                    "expected a record under a known schema; found another. If it is a producer's new one, add it to the registry"
                                             + " or the directory")));
         }
         return last.schema();

@@ -11,12 +11,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
 
 /** Parses the files of a directory of Avro schemas. One may name a type that another defines, and several may be versions of one type. */
 final class SchemaFiles {
     private SchemaFiles() {}
+
+    /** Registries and other languages' libraries accept names and defaults that Java's refuses. Neither changes how a record is read. */
+    static Schema.Parser parser() {
+        return new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    }
 
     /**
      * A fingerprint leaves out logical types, so two files could give the same bytes different values.
@@ -58,12 +64,12 @@ final class SchemaFiles {
                 .filter(schema -> isNamedIn(text, schema))
                 .toList();
         versions.forEach(schema -> named.putIfAbsent(schema.getFullName(), schema));
-        List<Schema> parsed = new ArrayList<>(
-                List.of(new Schema.Parser().addTypes(named.values()).parse(text)));
+        List<Schema> parsed =
+                new ArrayList<>(List.of(parser().addTypes(named.values()).parse(text)));
         for (Schema version : versions) {
             Map<String, Schema> others = new HashMap<>(named);
             if (!version.equals(others.put(version.getFullName(), version))) {
-                parsed.add(new Schema.Parser().addTypes(others.values()).parse(text));
+                parsed.add(parser().addTypes(others.values()).parse(text));
             }
         }
         return parsed;
@@ -71,7 +77,7 @@ final class SchemaFiles {
 
     /** Whether the text uses a type's name, and does not define it. */
     private static boolean isNamedIn(String text, Schema type) {
-        String name = "\"([\\w.]+\\.)?" + Pattern.quote(type.getName()) + "\"";
+        String name = "\"([^\"]+\\.)?" + Pattern.quote(type.getName()) + "\"";
         return Pattern.compile(name).matcher(text).find()
                 && !Pattern.compile("\"name\"\\s*:\\s*" + name).matcher(text).find();
     }

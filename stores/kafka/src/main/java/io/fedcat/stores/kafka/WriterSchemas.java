@@ -42,6 +42,9 @@ final class WriterSchemas {
     private static final int TIMEOUT_MS = 30_000;
     private static final int MAX_REFERENCES = 1000;
 
+    /** A registry's own codes for a subject, a version and a schema that it does not have. */
+    private static final Set<Integer> NOT_REGISTERED = Set.of(40401, 40402, 40403);
+
     private final Map<String, String> settings;
     private final Map<SchemaName.Registered, WriterSchema> byName = new ConcurrentHashMap<>();
     private volatile Directory known = new Directory(Map.of(), Map.of());
@@ -54,6 +57,9 @@ final class WriterSchemas {
             String schema,
             @Omittable @JsonProperty("schemaType") @Nullable String type,
             @Omittable List<Reference> references) {}
+
+    /** What a registry sends with an error. */
+    record Refusal(@JsonProperty("error_code") int code) {}
 
     /** Another subject's schema, which defines a type that this one names. */
     record Reference(String name, String subject, int version) {
@@ -82,7 +88,7 @@ final class WriterSchemas {
     private WriterSchema parse(Reply reply, SchemaName.Registered name) {
         try {
             return switch (Objects.requireNonNullElse(reply.type(), "AVRO")) {
-                case "AVRO" -> new WriterSchema.Avro(parseAvro(reply, new Schema.Parser(), new HashSet<>()));
+                case "AVRO" -> new WriterSchema.Avro(parseAvro(reply, SchemaFiles.parser(), new HashSet<>()));
                 case "JSON" -> new WriterSchema.Json();
                 case "PROTOBUF" -> new WriterSchema.Protobuf(parseProtobuf(name.path(), name.path(), new HashMap<>()));
                 default ->
@@ -134,18 +140,23 @@ final class WriterSchemas {
                 .orElseThrow(() -> new StoreException("expected the registry to have %s; found none".formatted(path)));
     }
 
-    /** From the first of the registry's servers that answers. */
+    /** From the first of the registry's servers that has it. One may lag behind the others, so it is absent only if all say so. */
     private Optional<Reply> fetch(String path) {
-        List<RegistryAddress> servers = RegistryAddress.parseAll(REGISTRY, required(REGISTRY));
-        for (int i = 0; ; i++) {
+        StoreException failure = null;
+        for (RegistryAddress server : RegistryAddress.parseAll(REGISTRY, required(REGISTRY))) {
             try {
-                return fetch(servers.get(i), path);
-            } catch (StoreException e) {
-                if (i == servers.size() - 1) {
-                    throw e;
+                Optional<Reply> reply = fetch(server, path);
+                if (reply.isPresent()) {
+                    return reply;
                 }
+            } catch (StoreException e) {
+                failure = e;
             }
         }
+        if (failure != null) {
+            throw failure;
+        }
+        return Optional.empty();
     }
 
     private Optional<Reply> fetch(RegistryAddress registry, String path) {
@@ -160,6 +171,7 @@ final class WriterSchemas {
                         "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
             }
             if (http.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+                requireFromRegistry(http);
                 return Optional.empty();
             }
             try (InputStream reply = http.getInputStream()) {
@@ -167,6 +179,21 @@ final class WriterSchemas {
             }
         } catch (IOException | CatalogException e) {
             throw new StoreException("could not get a schema from " + url, e);
+        }
+    }
+
+    /** A proxy that has lost its registry answers 404 too, and so does a wrong URL. */
+    private static void requireFromRegistry(HttpURLConnection notFound) throws IOException {
+        String foreign =
+                "expected a schema, or the registry's error code for an unknown one; found another 404, as from a proxy. Check the registry and its URL";
+        try (InputStream body = notFound.getErrorStream()) {
+            if (body == null
+                    || !NOT_REGISTERED.contains(
+                            Json.readReply(body.readAllBytes(), Refusal.class).code())) {
+                throw new IOException(foreign);
+            }
+        } catch (CatalogException noRefusal) {
+            throw new IOException(foreign, noRefusal);
         }
     }
 

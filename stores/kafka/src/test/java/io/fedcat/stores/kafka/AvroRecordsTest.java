@@ -91,6 +91,7 @@ class AvroRecordsTest {
             exchange.getResponseBody().write(reply);
             exchange.close();
         });
+        RecordedProducer.answer(registry, "/", 404, RecordedProducer.UNKNOWN_SCHEMA);
         registry.start();
         RecordDecoder records = records(Map.of(
                 "schema.registry.url",

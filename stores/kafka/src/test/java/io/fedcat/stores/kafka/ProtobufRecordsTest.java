@@ -61,6 +61,7 @@ class ProtobufRecordsTest {
             big          | decimal(20,0) | 18446744073709551615
             seal         | binary        | /w==
             fee          | decimal(9,2)  | 12.34
+            fee.scale    | int           | 2
             extra.k      | string        | [1.5,null]
             absent       | string        |
             route        | struct<stops: list<string>, eta: date> | {"stops":["a","b"],"eta":null}
@@ -91,13 +92,6 @@ class ProtobufRecordsTest {
                 .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, Arrays.copyOf(whole, whole.length - 1)), "id", "long"));
         assertThatExceptionOfType(MisfitException.class)
                 .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, whole), "big", "long"));
-    }
-
-    @Test
-    void aFieldOfATypeThatTheRegistryDoesNotDefineIsNotTakenForNull() {
-        assertThatExceptionOfType(MisfitException.class)
-                .isThrownBy(() -> read(AvroRecordsTest.at(0, 0, producer.bytes("value")), "fee.scale", "int"))
-                .withMessageContaining("does not define");
     }
 
     private @Nullable String read(ConsumerRecord<byte[], byte[]> record, String field, String type) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.SourceKind;
@@ -19,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which schema a record is read under. The registry is a stand-in. */
 class RecordDecoderTest {
@@ -69,6 +73,7 @@ class RecordDecoderTest {
         register("/schemas/ids/4", Map.of("schema", "{\"type\": \"object\"}", "schemaType", "JSON"));
         register("/schemas/ids/5", Map.of("schema", "syntax = \"proto3\";", "schemaType", "PROTOBUF"));
         register("/schemas/ids/6", Map.of("schema", "\"long\""));
+        RecordedProducer.answer(registry, "/", 404, RecordedProducer.UNKNOWN_SCHEMA);
         registry.start();
     }
 
@@ -151,6 +156,65 @@ class RecordDecoderTest {
                 .containsKey(SchemaNormalization.parsingFingerprint64(both.parse(outer)));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "404 page not found", "{\"message\": \"no route\"}", "{\"error_code\": 404}"})
+    void aProxysNotFoundMakesNoRecordABadOne(String page) {
+        RecordedProducer.answer(registry, "/schemas/ids/80", 404, page);
+
+        assertThatExceptionOfType(UnreadableRecordException.class).isThrownBy(() -> read(join(id(80), JSON)));
+    }
+
+    @Test
+    void aServerThatLagsMakesNoSchemaUnknown() {
+        assertThat(new WriterSchemas(Map.of("schema.registry.url", url() + "/lagging, " + url()))
+                        .registered(new SchemaName.Id(4)))
+                .isPresent();
+    }
+
+    @Test
+    void aRegisteredSchemaNeedsNoValidNamesOrDefaults() {
+        register("/schemas/ids/81", Map.of("schema", """
+                {"type": "record", "name": "R", "namespace": "port-db.public", "fields": [
+                  {"name": "id", "type": "long"}, {"name": "a-b", "type": ["null", "long"], "default": "null"}]}"""));
+
+        assertThat(read(join(id(81), new byte[] {80, 0}))).isEqualTo(ROW);
+    }
+
+    @Test
+    void aUnionOfRecordsIsProposedWithTheFieldsOfAll() {
+        register("/schemas/ids/82", Map.of("schema", "[%s, %s]".formatted(OTHER, MEANT)));
+        TopicSampler sampler = new TopicSampler(new WriterSchemas(Map.of("schema.registry.url", url())));
+        sampler.add(new KafkaRecord.Consumed(AvroRecordsTest.at(0, 0, join(id(82), new byte[] {0, 2}))));
+
+        assertThat(sampler.result(1).valueFields()).containsOnlyKeys("id", "a", "b", "c", "d");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            google/type/money      | google.type.Money      | 0a070a034555521005                   | v       | struct<currency_code: string> | {"currency_code":"EUR"}
+            google/type/money      | google.type.Money      | 0a070a034555521005                   | v.units | long   | 5
+            google/type/dayofweek  | google.type.DayOfWeek  | 0802                                 | v       | string | TUESDAY
+            google/protobuf/struct | google.protobuf.Struct | 0a100a0e0a016e1209110000000000000840 | v.n     | long   | 3
+            google/protobuf/struct | google.protobuf.Struct | 0a100a0e0a016e1209110000000000000840 | v.n     | double | 3.0
+            google/protobuf/struct | google.protobuf.Value  | 0a0c2a0a0a080a016e12031a0178         | v.n     | string | x
+            shop/unregistered      | shop.Unknown           | ``                                   | v       | string |
+            """)
+    void aProtobufTypeThatRegistriesKnowByThemselvesIsRead(
+            String file, String typeName, String hex, String field, String type, @Nullable String expected)
+            throws IOException {
+        Object found = readProtobuf(file, typeName, hex, field, type);
+
+        assertThat(found == null ? null : Values.text(found)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0a020801, v", "0a020801, v.inner", "0802, v"})
+    void aValueOfATypeThatTheRegistryDoesNotDefineIsNeitherNullNorBad(String hex, String field) {
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> readProtobuf("shop/unregistered", "shop.Unknown", hex, field, "string"))
+                .withMessageContaining("shop.Unknown");
+    }
+
     @Test
     void theNextServerIsAskedIfOneFails() {
         registry.createContext("/broken", exchange -> {
@@ -176,6 +240,8 @@ class RecordDecoderTest {
             epoch_days(record_key(k))           | date        | 7b226b223a377d       | 1970-01-08
             record_key(k)                       | long        | 00000000480e         | 7
             record_key()                        | string      | 00000000490261       | a
+            record_key()                        | string      | 0000000004226122     | a
+            record_key()                        | long        | 00000000043432       | 42
             record_header(trace)                | string      |                      | 1000
             record_header(none)                 | string      |                      |
             epoch_millis(record_header(trace))  | timestamptz |                      | 1970-01-01T00:00:01Z
@@ -216,6 +282,22 @@ class RecordDecoderTest {
         assertThat(found == null ? null : Values.text(found)).isEqualTo(expected);
     }
 
+    /** Reads a message whose one field, {@code v}, is of a type that its schema imports without a reference. */
+    private @Nullable Object readProtobuf(String file, String typeName, String hex, String field, String type)
+            throws IOException {
+        byte[] schema = TextFormat.parse("""
+                syntax: "proto3" dependency: "%s.proto" message_type {name: "M" field {name: "v" number: 1 type_name: ".%s"}}""".formatted(file, typeName), FileDescriptorProto.class)
+                .toByteArray();
+        register(
+                "/schemas/ids/83",
+                Map.of("schemaType", "PROTOBUF", "schema", Base64.getEncoder().encodeToString(schema)));
+        return TopicSamplerTest.read(
+                new WriterSchemas(Map.of("schema.registry.url", url())),
+                AvroRecordsTest.at(0, 0, join(id(83), HexFormat.of().parseHex("00" + hex))),
+                field,
+                type);
+    }
+
     private String url() {
         return "http://localhost:" + registry.getAddress().getPort();
     }
@@ -235,12 +317,7 @@ class RecordDecoderTest {
     }
 
     private void register(String path, Map<String, ?> schema) {
-        registry.createContext(path, exchange -> {
-            byte[] reply = Json.write(schema);
-            exchange.sendResponseHeaders(200, reply.length);
-            exchange.getResponseBody().write(reply);
-            exchange.close();
-        });
+        RecordedProducer.answer(registry, path, 200, new String(Json.write(schema), UTF_8));
     }
 
     private static byte[] id(int id) {

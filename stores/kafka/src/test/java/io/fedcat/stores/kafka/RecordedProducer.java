@@ -16,6 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** What a serializer of Confluent's Python client sent, and a registry that has what it registered. */
 final class RecordedProducer implements AutoCloseable {
+    static final String UNKNOWN_SCHEMA = "{\"error_code\": 40403, \"message\": \"Schema not found\"}";
+
     private final HttpServer registry;
     private final JsonNode sent;
 
@@ -30,6 +32,15 @@ final class RecordedProducer implements AutoCloseable {
                     .forEach(path -> serve(path, subject));
         }
         registry.start();
+    }
+
+    static void answer(HttpServer registry, String path, int status, String body) {
+        registry.createContext(path, exchange -> {
+            byte[] reply = body.getBytes(UTF_8);
+            exchange.sendResponseHeaders(status, reply.length == 0 ? -1 : reply.length);
+            exchange.getResponseBody().write(reply);
+            exchange.close();
+        });
     }
 
     WriterSchemas schemas() {
