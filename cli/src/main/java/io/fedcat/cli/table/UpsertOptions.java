@@ -4,6 +4,8 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Text;
 import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.UpsertSpec;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
@@ -12,6 +14,7 @@ import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code table upsert}. */
@@ -32,8 +35,12 @@ final class UpsertOptions {
             description = "A record with lower values in these than its key's row is ignored.")
     List<String> orderBy = new ArrayList<>();
 
-    @Option(names = "--debezium", description = "The records are Debezium's envelopes.")
-    boolean debezium;
+    @Option(names = "--no-order", description = "Let the later record win, whatever its values.")
+    boolean dropsOrder;
+
+    @Option(names = "--debezium", negatable = true, description = "The records are Debezium's envelopes.")
+    @Nullable
+    Boolean debezium;
 
     @Option(
             names = "--remember-deletes",
@@ -50,14 +57,14 @@ final class UpsertOptions {
     Result apply(WorkerContext context) {
         TableName name = context.table();
         if (off) {
-            if (debezium || dropsDuplicates || rememberDeletes != 0 || !orderBy.isEmpty()) {
+            if (debezium != null || dropsDuplicates || rememberDeletes != 0 || dropsOrder || !orderBy.isEmpty()) {
                 throw ExitCode.USAGE.failure("expected --off alone; found other options too");
             }
             TableClient catalog = new TableClient(context);
             catalog.save(List.of(new SetUpsert(name, catalog.table().schema().id(), null, LaneVector.EMPTY)));
             return new Result(name, false, 0);
         }
-        UpsertSpec upsert = new UpsertSpec(orderBy, debezium ? Upsert.Format.DEBEZIUM : null, rememberDeletes);
+        UpsertSpec upsert = laidOver(new TableClient(context).table().schema());
         long duplicates = Rekeying.apply(context, upsert, dropsDuplicates);
         if (duplicates > 0 && !dropsDuplicates) {
             throw ExitCode.REFUSED.failure(
@@ -65,5 +72,20 @@ final class UpsertOptions {
                             .formatted(duplicates));
         }
         return new Result(name, true, duplicates);
+    }
+
+    /** An option that is not given stays as the table has it. */
+    private UpsertSpec laidOver(Schema schema) {
+        if (dropsOrder && !orderBy.isEmpty()) {
+            throw ExitCode.USAGE.failure("expected --order-by or --no-order; found both");
+        }
+        Upsert present = schema.upsert();
+        boolean isDebezium = debezium == null ? schema.recordFormat() == Upsert.Format.DEBEZIUM : debezium;
+        return new UpsertSpec(
+                orderBy.isEmpty() && !dropsOrder
+                        ? schema.orderColumns().stream().map(Column::name).toList()
+                        : orderBy,
+                isDebezium ? Upsert.Format.DEBEZIUM : null,
+                rememberDeletes == 0 && present != null ? present.rememberDeletes() : rememberDeletes);
     }
 }
