@@ -276,6 +276,38 @@ class KeyedTableIT {
     }
 
     @Test
+    void anInsertThatWaitedForItsKeysDeleteShowsThoughItsPositionIsLower() {
+        create(DEBEZIUM);
+        String[] stream = {
+            committedAfter(5, envelope("c", 1, 10, "first")),
+            committedAfter(15, envelope("u", 1, 20, "closed")),
+            committedAfter(15, envelope("d", 1, 40, "")),
+            committedAfter(45, envelope("c", 1, 30, "second"))
+        };
+        for (int from = 0; from < stream.length; from++) {
+            Stream.of(stream).skip(from).forEach(this::send);
+            assertThat(rows()).containsExactly("1:second");
+        }
+        send(committedAfter(50, envelope("d", 1, 60, "")));
+        send(stream);
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void aSnapshotKeepsTheValuesOfAnOrderThatIsTheSourcesOwnColumn() {
+        create(DEBEZIUM);
+        alter(new SchemaEdit.Remap("seq", "log", "after.seq"));
+        send("{\"op\":\"r\",\"after\":%s}".formatted(put(1, 7, "a")));
+        send("{\"op\":\"u\",\"after\":%s}".formatted(put(1, 6, "older")));
+        moveAndFold();
+        assertThat(engine.query("SELECT seq FROM port.loads", CutSource.newest(client))
+                        .toList()
+                        .get(0)
+                        .get(0))
+                .isEqualTo(7L);
+    }
+
+    @Test
     void aRecordWithoutAKeyStopsOnlyItsLaneUntilItIsSetAside() {
         create(ORDERED);
         append(1, List.of("{\"seq\":1}", put(2, 2, "b")));
@@ -431,6 +463,10 @@ class KeyedTableIT {
         String row = "{\"id\":%s,\"status\":\"%s\"}".formatted(id, status);
         return "{\"before\":%s,\"after\":%s,\"source\":{\"lsn\":%s},\"op\":\"%s\"}"
                 .formatted(op.equals("d") ? row : null, op.equals("d") ? null : row, lsn, op);
+    }
+
+    private static String committedAfter(int lsn, String envelope) {
+        return envelope.replace("\"lsn\"", "\"sequence\":\"[\\\"%s\\\",\\\"0\\\"]\",\"lsn\"".formatted(lsn));
     }
 
     private void create(@Nullable UpsertSpec upsert) {

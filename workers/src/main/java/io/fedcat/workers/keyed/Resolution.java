@@ -23,7 +23,9 @@ import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.turn.Activity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +87,7 @@ public final class Resolution {
                 rows.prefetch(ofCounting);
                 for (int i = 0; i < ofCounting.size(); i++) {
                     int row = counting[i];
-                    if (apply(ofCounting.get(i), batch, row, format.op(decoded, row) == ChangeRecords.Op.DELETE)) {
+                    if (apply(ofCounting.get(i), decoded, batch, row)) {
                         killPositions(range.lane(), next, batch.position(row));
                         next = batch.position(row) + 1;
                     }
@@ -135,10 +137,15 @@ public final class Resolution {
     }
 
     /** Returns whether the record itself is its key's row now. */
-    private boolean apply(Key key, Batch batch, int row, boolean deletes) {
+    private boolean apply(Key key, Batch decoded, Batch batch, int row) {
+        ChangeRecords.Op op = format.op(decoded, row);
+        boolean deletes = op == ChangeRecords.Op.DELETE;
         Version record = keys.version(batch, row);
         Version live = liveRow(key);
-        if (loses(key, record.order(), deletes, live)) {
+        if (loses(key, record.order(), deletes, live)
+                && !(op == ChangeRecords.Op.CREATE
+                        && live == null
+                        && waitedForDelete(key, record.order(), format.committedAfter(decoded, row)))) {
             outdated++;
             return false;
         }
@@ -164,13 +171,20 @@ public final class Resolution {
         }
         // A replay may have brought a record without an order back, which the later ones must then replace and delete
         // again.
-        boolean isBack = live != null && !live.order().isKnown() && !live.wasWrittenByAnEdit();
+        boolean isBack = live != null && (deletes || !live.order().isKnown()) && !live.wasWrittenByAnEdit();
         if (!isBack && (isBuried(order, index.grave(key)) || isBuried(order, gravesByKey.get(key)))) {
             return true;
         }
         int comparison = live == null ? 1 : order.compareTo(live.order());
         return comparison < 0
                 || (comparison == 0 && !deletes && requireNonNull(live).wasWrittenByAnEdit());
+    }
+
+    /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
+    private boolean waitedForDelete(Key key, Order order, Order committedAfter) {
+        return Stream.of(index.grave(key), gravesByKey.get(key))
+                .filter(Objects::nonNull)
+                .allMatch(grave -> order.compareTo(grave.order()) != 0 && committedAfter.compareTo(grave.order()) > 0);
     }
 
     private static boolean isBuried(Order order, @Nullable Version grave) {

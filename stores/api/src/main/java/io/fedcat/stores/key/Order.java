@@ -13,6 +13,10 @@ public final class Order implements Comparable<Order> {
         this.values = values;
     }
 
+    public static Order of(long value) {
+        return new Order(new long[] {value});
+    }
+
     static Order read(long[] from, int at, int columns) {
         return new Order(Arrays.copyOfRange(from, at, at + columns));
     }

@@ -7,9 +7,12 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.key.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,17 @@ public final class ChangeRecords {
 
     private static final String AFTER = Upsert.Format.DEBEZIUM.pathOf("");
 
+    private static final String SOURCE = "source.";
+
+    /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
+    private static final Pattern LAST_COMMIT = Pattern.compile("\\[\"(\\d{1,18})\"");
+
     /** What a record does. */
     public enum Op {
         PUT,
-        /** A put from a snapshot. It has no order, since a transaction that commits later may have an earlier position. */
+        /** A put of a key that the source did not have. */
+        CREATE,
+        /** A put from a snapshot. Its place in the source's log is no order, since a transaction that commits later may have an earlier one. */
         READ,
         DELETE,
         TRUNCATE,
@@ -34,7 +44,7 @@ public final class ChangeRecords {
         UNKNOWN;
 
         boolean givesRow() {
-            return this == PUT || this == READ;
+            return this == PUT || this == CREATE || this == READ;
         }
     }
 
@@ -44,7 +54,12 @@ public final class ChangeRecords {
     private final boolean resolves;
     private final List<Column> wanted;
     private final int[] keyPlaces;
-    private final int[] orderPlaces;
+
+    /** The order's columns that tell a place in the source's log, and are no data of its row. */
+    private final int[] positionPlaces;
+
+    /** Where PostgreSQL's {@code source.sequence} is decoded, or -1. */
+    private final int sequencePlace;
 
     /** For each of the {@link #keyPlaces}, where a delete has its value. */
     private final int[] deletedKeyPlaces;
@@ -58,7 +73,11 @@ public final class ChangeRecords {
         this.resolves = resolves;
         this.wanted = List.copyOf(wanted);
         this.keyPlaces = placesOf(table.schema().keyColumns());
-        this.orderPlaces = placesOf(table.schema().orderColumns());
+        int[] orderPlaces = placesOf(table.schema().orderColumns());
+        this.positionPlaces = IntStream.of(orderPlaces)
+                .filter(place ->
+                        isDebezium && pathInEnvelope(wantedFields.get(place)).startsWith(SOURCE))
+                .toArray();
         this.deletedKeyPlaces = keyPlaces.clone();
         List<Column> columns = new ArrayList<>(wanted);
         columns.replaceAll(column -> new Column(column.id(), column.name(), column.type(), false));
@@ -73,6 +92,13 @@ public final class ChangeRecords {
                 columns.add(columns.get(keyPlaces[i]));
                 fields.add(movedTo("before." + place.path().substring(AFTER.length()), field));
             }
+        }
+        boolean isByLsn = orderPlaces.length == 1
+                && pathInEnvelope(fields.get(orderPlaces[0])).equals(SOURCE + "lsn");
+        this.sequencePlace = resolves && isDebezium && isByLsn ? columns.size() : -1;
+        if (sequencePlace >= 0) {
+            columns.add(new Column(0, "sequence", ColumnType.of(ColumnType.Kind.STRING), false));
+            fields.add(new Field(0, SOURCE + "sequence", 0, true));
         }
         this.decoded = new Projection(table, log, columns, fields, this, isDebezium);
     }
@@ -91,7 +117,16 @@ public final class ChangeRecords {
         return opAt(records.column(wanted.size()), row);
     }
 
-    /** The same records with only the wanted columns, in which a delete has its key, and a snapshot's record no order. */
+    /** For a table in the order of PostgreSQL's {@code source.lsn}, a place in its log that the record's transaction committed after. */
+    public Order committedAfter(Batch records, int row) {
+        Matcher sequence = LAST_COMMIT.matcher(
+                sequencePlace < 0
+                        ? ""
+                        : String.valueOf(records.column(sequencePlace).get(row)));
+        return sequence.lookingAt() ? Order.of(Long.parseLong(sequence.group(1))) : Order.NONE;
+    }
+
+    /** The same records with only the wanted columns, in which a delete has its key, and a snapshot's record no place in the source's log. */
     public Batch normalized(Batch records) {
         List<BatchColumn> columns = new ArrayList<>(records.columns().subList(0, wanted.size()));
         for (int i = 0; i < keyPlaces.length; i++) {
@@ -100,8 +135,8 @@ public final class ChangeRecords {
                         keyPlaces[i], replaced(records, keyPlaces[i], Op.DELETE, records.column(deletedKeyPlaces[i])));
             }
         }
-        for (int i = 0; isDebezium && i < orderPlaces.length; i++) {
-            columns.set(orderPlaces[i], replaced(records, orderPlaces[i], Op.READ, null));
+        for (int place : positionPlaces) {
+            columns.set(place, replaced(records, place, Op.READ, null));
         }
         return records.withColumns(columns);
     }
@@ -183,7 +218,8 @@ public final class ChangeRecords {
             return Op.PUT;
         }
         Op op = switch (ops.length(row) == 1 ? ops.data()[ops.offset(row)] : 0) {
-            case 'c', 'u' -> Op.PUT;
+            case 'u' -> Op.PUT;
+            case 'c' -> Op.CREATE;
             case 'r' -> Op.READ;
             case 'd' -> Op.DELETE;
             case 't' -> Op.TRUNCATE;
@@ -216,6 +252,11 @@ public final class ChangeRecords {
                 .mapToInt(wanted::indexOf)
                 .filter(place -> place >= 0)
                 .toArray();
+    }
+
+    private static String pathInEnvelope(Field field) {
+        LogField place = LogField.parse(field.name());
+        return place.part() == LogField.Part.VALUE ? place.path().replaceFirst("^payload\\.", "") : "";
     }
 
     /** A field of the same format at another place. */

@@ -35,7 +35,9 @@ final class JsonPath {
         root.isParent = true;
         root.add(Stamp.KEY);
         for (int column = 0; column < columns.size(); column++) {
-            root.add(columns.fields().get(column).name()).named = column;
+            JsonPath own = root.add(columns.fields().get(column).name());
+            // A keyed table's own columns come before those that are decoded only to resolve it.
+            own.named = own.named < 0 ? column : own.named;
             LogField field = columns.logFields().get(column);
             if (field.part() == LogField.Part.VALUE) {
                 String path = field.path();
