@@ -14,4 +14,4 @@ whenever the trial plan has a filter that could reach it, unless that is a compa
 
 **Test.** `AttachedTableIT.aTestForNullFindsOnlyTheNullsBesideOneText` and `anOrderWithNullsFirstFindsOnlyTheNullsBesideOneText`.
 
-**Cost.** Such a query skips no row group of an attached file by that column. It was not timed. A file that a query names itself, as in `FROM 'x.parquet'`, is still misread.
+**Cost.** Such a query skips no row group of an attached file by that column. It was not timed. A file that a query names itself, as in `FROM 'x.parquet'`, is [guarded in another way](a-filter-on-a-local-parquet-file-gave-nulls.md).

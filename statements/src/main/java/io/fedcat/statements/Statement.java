@@ -1,22 +1,17 @@
 package io.fedcat.statements;
 
 import io.fedcat.engines.duckdb.QueryException;
-import io.fedcat.engines.duckdb.Sql;
-import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.duckdb.SqlToken;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.row.OriginColumns;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An UPDATE, a DELETE or an INSERT, cut into its clauses.
@@ -28,6 +23,7 @@ import java.util.stream.IntStream;
  * @param others the other tables of an UPDATE or a DELETE, or the query of an INSERT
  * @param where its condition, or nothing
  * @param byName whether an INSERT takes its columns from the names in its query
+ * @param afterTable all that follows the table's name, as it was written
  */
 record Statement(
         Statements.Kind kind,
@@ -38,11 +34,9 @@ record Statement(
         List<String> values,
         String others,
         String where,
-        boolean byName) {
+        boolean byName,
+        String afterTable) {
     private static final Pattern HAS_A_VERB = Pattern.compile("(?i)\\b(UPDATE|DELETE|INSERT)\\b");
-
-    private static final Pattern MAY_READ = Pattern.compile("(?i)\\b(FROM|TABLE)\\b");
-    private static final Pattern PARAMETER = Pattern.compile("\\$\\d+");
 
     /** Whether it is one, however wrong its clauses may be. */
     static boolean is(String sql) {
@@ -109,11 +103,15 @@ record Statement(
                         "expected SET column = value, with one column and no table's name; found '%.200s'"
                                 .formatted(assignment.sql()));
             }
-            columns.add(assignment.get(0).name());
-            values.add(
-                    assignment.size() == 3 && assignment.get(2).is("DEFAULT")
-                            ? "NULL"
-                            : assignment.from(2).sql());
+            Words value = assignment.from(2);
+            if (assignment.hasParenthesesAt(0)) {
+                List<String> names = namesIn(assignment.inside(0));
+                columns.addAll(names);
+                valuesFor(names.size(), value).forEach(each -> values.add(each.asValue()));
+            } else {
+                columns.add(assignment.get(0).name());
+                values.add(value.asValue());
+            }
         }
         return new Statement(
                 Statements.Kind.UPDATE,
@@ -124,7 +122,28 @@ record Statement(
                 values,
                 clause(head.from(assignments.size())),
                 clause(body.from(head.size())),
-                false);
+                false,
+                words.from(3).sql());
+    }
+
+    /** The right side of {@code SET (a, b) = (1, 2)}. */
+    private static List<Words> valuesFor(int columns, Words row) {
+        Words list = row.from(row.startsWith("ROW") ? 1 : 0);
+        List<Words> values = list.size() == 1 && list.hasParenthesesAt(0) && !isQuery(list.bare())
+                ? list.inside(0).items()
+                : List.of(row);
+        if (values.size() != columns) {
+            throw new QueryException("expected %d values in parentheses; found '%.200s'".formatted(columns, row.sql()));
+        }
+        return values;
+    }
+
+    private static boolean isQuery(Words words) {
+        return Stream.of("SELECT", "FROM", "WITH", "VALUES").anyMatch(words::startsWith);
+    }
+
+    private static List<String> namesIn(Words list) {
+        return list.items().stream().map(item -> item.get(0).name()).toList();
     }
 
     private static Statement delete(String with, Words words) {
@@ -139,22 +158,24 @@ record Statement(
                 List.of(),
                 clause(head.from(target.size())),
                 clause(words.from(head.size())),
-                false);
+                false,
+                words.from(3).sql());
     }
 
     private static Statement insert(String with, Words words) {
         TableName table = tableOf(words);
-        Words rest = words.from(3);
+        Words rest = words.from(words.from(3).startsWith("AS") ? 5 : 3);
         boolean byName = rest.startsWith("BY", "NAME");
         rest = rest.from(byName || rest.startsWith("BY", "POSITION") ? 2 : 0);
         List<String> columns = List.of();
-        String first = rest.get(0).text();
-        if (first.startsWith("(") && rest.size() > 1) {
-            List<Words> items = Words.of(first.substring(1, first.length() - 1)).items();
-            if (items.stream().allMatch(item -> item.size() == 1)) {
-                columns = items.stream().map(item -> item.get(0).name()).toList();
-                rest = rest.from(1);
-            }
+        if (rest.hasParenthesesAt(0)
+                && rest.size() > 1
+                && rest.inside(0).items().stream().allMatch(item -> item.size() == 1 && !item.hasParenthesesAt(0))) {
+            columns = namesIn(rest.inside(0));
+            rest = rest.from(1);
+        }
+        if (rest.isEmpty()) {
+            throw new QueryException("expected VALUES or a query after '%.200s'; found the end".formatted(words.sql()));
         }
         if (byName && !columns.isEmpty()) {
             throw new QueryException("expected BY NAME or a list of columns; found both");
@@ -166,7 +187,16 @@ record Statement(
             }
         }
         return new Statement(
-                Statements.Kind.INSERT, with, table, table.name(), columns, List.of(), rest.sql(), "", byName);
+                Statements.Kind.INSERT,
+                with,
+                table,
+                table.name(),
+                columns,
+                List.of(),
+                rest.sql(),
+                "",
+                byName,
+                words.from(3).sql());
     }
 
     /** What follows a clause's keyword. An empty WHERE must not pass for none. */
@@ -193,111 +223,40 @@ record Statement(
         if (rest.size() != (rest.startsWith("AS") ? 2 : 1)) {
             throw new QueryException("expected at most an alias after the table; found '%.200s'".formatted(rest.sql()));
         }
-        Words.Token alias = rest.get(rest.size() - 1);
+        SqlToken alias = rest.get(rest.size() - 1);
         alias.name();
         return alias.text();
     }
 
-    /** The query of an UPDATE or a DELETE. Each row has an origin, and then, for an UPDATE, a value for each column. */
-    String selectChanged(Schema schema) {
-        List<String> items = new ArrayList<>();
-        OriginColumns.ALL.forEach(column -> items.add(alias + "." + Sql.name(column.name())));
-        if (kind == Statements.Kind.UPDATE) {
-            items.addAll(valuesOf(schema, columns, values, column -> alias + "." + Sql.name(column.name())));
-        }
-        return "%s SELECT %s FROM %s AS %s%s%s"
-                .formatted(
-                        with,
-                        String.join(", ", items),
-                        SqlEngine.withOrigins(table),
-                        alias,
-                        others.isEmpty() ? "" : ", " + others,
-                        where.isEmpty() ? "" : " WHERE (" + where + ")");
+    /** Its text, with another name for its table and other clauses after that. */
+    String textWith(String target, String clauses) {
+        String verb = switch (kind) {
+            case UPDATE -> "UPDATE";
+            case DELETE -> "DELETE FROM";
+            case INSERT -> "INSERT INTO";
+        };
+        return String.join(" ", with, verb, target, clauses);
     }
 
-    /** Whether it is an INSERT of VALUES that read no table. */
-    boolean insertsConstants() {
-        return kind == Statements.Kind.INSERT
-                && with.isEmpty()
-                && Words.of(others).startsWith("VALUES")
-                && !MAY_READ.matcher(others).find();
+    boolean hasAlias() {
+        Words rest = Words.of(afterTable);
+        return !rest.isEmpty() && Stream.of("SET", "USING", "WHERE").noneMatch(rest::startsWith);
     }
 
-    /** Casts each bare parameter among an INSERT's VALUES to its column's type, which DuckDB cannot infer in a query. */
-    Statement withTypedParameters(Schema schema) {
-        Words rows = Words.of(others);
-        if (kind != Statements.Kind.INSERT || byName || !rows.startsWith("VALUES")) {
-            return this;
-        }
-        List<Column> filled = columns.isEmpty()
+    /** The columns that it gives values to, in their order. Those of an INSERT BY NAME are not known from its text. */
+    List<Column> filled(Schema schema) {
+        return kind == Statements.Kind.INSERT && !byName && columns.isEmpty()
                 ? schema.columns()
-                : columns.stream().map(schema::column).toList();
-        StringBuilder typed = new StringBuilder();
-        int copied = 0;
-        for (Words row : rows.from(1).items()) {
-            if (row.size() != 1 || !row.sql().startsWith("(")) {
-                return this;
-            }
-            int start = row.get(0).start() + 1;
-            List<Words> items =
-                    Words.of(others.substring(start, row.get(0).end() - 1)).items();
-            for (int i = 0; i < Math.min(items.size(), filled.size()); i++) {
-                String item = items.get(i).sql();
-                if (PARAMETER.matcher(item).matches()) {
-                    int end = start + items.get(i).get(0).start() + item.length();
-                    typed.append(others, copied, end)
-                            .append("::")
-                            .append(Sql.type(filled.get(i).type()));
-                    copied = end;
-                }
+                : named(columns, schema);
+    }
+
+    static List<Column> named(List<String> names, Schema schema) {
+        Set<Column> named = new LinkedHashSet<>();
+        for (String name : names) {
+            if (!named.add(schema.column(name))) {
+                throw new QueryException("expected one value for '%s'; found two".formatted(name));
             }
         }
-        return new Statement(kind, with, table, alias, columns, values, typed + others.substring(copied), where, false);
-    }
-
-    /** The query of an INSERT as it was written. */
-    String selectGiven() {
-        return "%s SELECT * FROM (%s)".formatted(with, others);
-    }
-
-    /** The query of an INSERT, with a value for each column. */
-    String selectNew(Schema schema, List<String> givenNames) {
-        List<String> filled = byName
-                ? givenNames
-                : columns.isEmpty()
-                        ? schema.columns().stream().map(Column::name).toList()
-                        : columns;
-        if (filled.size() != givenNames.size()) {
-            throw new QueryException(
-                    "expected %d values, for %.500s; found %d".formatted(filled.size(), filled, givenNames.size()));
-        }
-        List<String> given =
-                IntStream.range(0, filled.size()).mapToObj(i -> "given_" + i).toList();
-        return "%s SELECT %s FROM (%s) AS given(%s)"
-                .formatted(
-                        with,
-                        String.join(", ", valuesOf(schema, filled, given, column -> "NULL")),
-                        others,
-                        String.join(", ", given));
-    }
-
-    private static List<String> valuesOf(
-            Schema schema, List<String> names, List<String> expressions, Function<Column, String> otherwise) {
-        Map<Column, String> set = new HashMap<>();
-        for (int i = 0; i < names.size(); i++) {
-            if (set.put(schema.column(names.get(i)), expressions.get(i)) != null) {
-                throw new QueryException("expected one value for '%s'; found two".formatted(names.get(i)));
-            }
-        }
-        return schema.columns().stream()
-                .map(column -> cast(set.containsKey(column) ? set.get(column) : otherwise.apply(column), column.type()))
-                .toList();
-    }
-
-    /** DuckDB's cast would drop a misspelt field of a struct, so a nested value is left to be fitted as an ingest's is. */
-    private static String cast(String expression, ColumnType type) {
-        return type instanceof NestedType
-                ? "(%s)".formatted(expression)
-                : "CAST((%s) AS %s)".formatted(expression, Sql.type(type));
+        return List.copyOf(named);
     }
 }

@@ -7,6 +7,7 @@ import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
@@ -17,6 +18,7 @@ import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +39,19 @@ public final class Statements {
 
     /** @param version the first that shows the changes, or the one that was read if no row matched */
     public record Result(Kind kind, long rows, long version) {}
+
+    /**
+     * @param parameters its columns are of no use to a caller
+     * @param target stands for the columns that the statement gives values to
+     */
+    public record Prepared(Description parameters, String target) {}
+
+    /** What is saved as one commit. */
+    private record Run(
+            Statement statement,
+            @Nullable String target,
+            List<List<String>> parameters,
+            Consumer<QueryResult> onQuery) {}
 
     private static final int RUNS_PER_QUERY = 64;
 
@@ -86,45 +101,76 @@ public final class Statements {
 
     /** @param onQuery is given each query that it runs, which another thread may {@linkplain QueryResult#cancel cancel} */
     public Result execute(String sql, Consumer<QueryResult> onQuery) {
-        return execute(Statement.parse(sql), List.of(List.of()), onQuery);
+        return execute(new Run(Statement.parse(sql), null, List.of(List.of()), onQuery));
     }
 
     /** Finds a statement's parameters. The columns that it describes are of no use to a caller. */
     public Description describe(String sql) {
+        return prepare(sql).parameters();
+    }
+
+    /** As {@link #describe}, for a statement that is to run later. */
+    public Prepared prepare(String sql) {
         Statement statement = Statement.parse(sql);
-        Schema schema = cutOf(statement).table(statement.table()).schema();
-        return engine.describe(
-                statement.kind() == Kind.INSERT
-                        ? statement.withTypedParameters(schema).selectGiven()
-                        : statement.selectChanged(schema),
-                cuts);
+        Schema schema = schemaOf(statement);
+        String select = statement.kind() == Kind.INSERT
+                ? InsertQuery.of(statement, schema).selectGiven()
+                : new ChangeQuery(statement, schema).select(this::namesWithoutParameters);
+        return new Prepared(engine.describe(select, cuts), targetOf(statement, schema));
     }
 
     /**
-     * Runs a statement once for each row of parameters, and returns how many rows it changed in all. An INSERT of plain VALUES is one commit.
+     * Runs a statement once for each row of parameters, and returns how many rows it changed in all. An INSERT of VALUES is one commit, unless they read its table.
      * Any other statement is a commit for each row, since it must see those before it.
      *
      * @param parameters for each run, a SQL constant for each {@code ?} or {@code $1}
      * @param onSaved is told how many runs have been saved so far
      */
     public long executeBatch(String sql, List<List<String>> parameters, IntConsumer onSaved) {
+        return executeBatch(sql, null, parameters, onSaved);
+    }
+
+    /** @param target as it was {@linkplain #prepare prepared}. It is refused if it would fill other columns. */
+    public long executeBatch(String sql, @Nullable String target, List<List<String>> parameters, IntConsumer onSaved) {
         Statement statement = Statement.parse(sql);
-        int step = statement.insertsConstants() ? parameters.size() : 1;
+        int step = parameters.size() > 1 && hasIndependentRuns(statement) ? parameters.size() : 1;
         long rows = 0;
         for (int done = 0; done < parameters.size(); done += step) {
-            rows += execute(statement, parameters.subList(done, done + step), query -> {})
+            rows += execute(new Run(statement, target, parameters.subList(done, done + step), query -> {}))
                     .rows();
             onSaved.accept(done + step);
         }
         return rows;
     }
 
-    private Result execute(Statement statement, List<List<String>> parameters, Consumer<QueryResult> onQuery) {
-        Editor.Saved saved = new Editor(contexts.apply(statement.table()))
-                .apply(() -> statement.kind() == Kind.INSERT
-                        ? planInsert(statement, parameters, onQuery)
-                        : planChange(statement, parameters.get(0), onQuery));
-        return new Result(statement.kind(), Math.max(saved.killed(), saved.added()), saved.version());
+    private boolean hasIndependentRuns(Statement statement) {
+        if (statement.kind() != Kind.INSERT) {
+            return false;
+        }
+        InsertQuery query = InsertQuery.of(statement, schemaOf(statement));
+        return query.isValues() && !engine.tablesOf(query.selectGiven()).contains(statement.table());
+    }
+
+    private Result execute(Run run) {
+        Kind kind = run.statement().kind();
+        Editor.Saved saved = new Editor(contexts.apply(run.statement().table()))
+                .apply(() -> kind == Kind.INSERT ? planInsert(run) : planChange(run));
+        return new Result(kind, Math.max(saved.killed(), saved.added()), saved.version());
+    }
+
+    private Schema schemaOf(Statement statement) {
+        return cutOf(statement).table(statement.table()).schema();
+    }
+
+    private static String targetOf(Statement statement, Schema schema) {
+        return statement.filled(schema).stream().map(Column::id).toList().toString();
+    }
+
+    private static void requireTarget(Run run, Schema schema) {
+        if (run.target() != null && !run.target().equals(targetOf(run.statement(), schema))) {
+            throw new QueryException(
+                    "a table's schema has changed this statement's columns since it was prepared. Prepare it again");
+        }
     }
 
     private Cut cutOf(Statement statement) {
@@ -134,53 +180,86 @@ public final class Statements {
         }
     }
 
-    private RowChanges planChange(Statement statement, List<String> parameters, Consumer<QueryResult> onQuery) {
+    private RowChanges planChange(Run run) {
+        Statement statement = run.statement();
+        List<String> parameters = run.parameters().get(0);
         while (true) {
-            Schema schema = cutOf(statement).table(statement.table()).schema();
-            try (QueryResult rows = engine.query(bound(statement.selectChanged(schema), parameters), cuts)) {
-                onQuery.accept(rows);
+            Schema schema = schemaOf(statement);
+            requireTarget(run, schema);
+            ChangeQuery query = new ChangeQuery(statement, schema);
+            String select = query.select(others -> namesOf(bound(others, parameters)));
+            engine.requireStatement(query.asStatement(), single(parameters), statement.table(), cuts);
+            try (QueryResult rows = engine.query(bound(select, parameters), cuts)) {
+                run.onQuery().accept(rows);
                 Cut cut = rows.cut().orElseThrow();
                 Table table = cut.table(statement.table());
-                // The query was written for a schema, which may have been replaced before it took its cut.
-                if (table.schema().id() == schema.id()) {
-                    return changed(statement, rows, new RowChanges.Builder(table, cut.version()));
+                // The query was written for columns that may have been replaced before it took its cut.
+                if (table.schema().columns().equals(schema.columns())) {
+                    NewValues values = new NewValues(schema, statement.filled(schema));
+                    return changed(statement, rows, values, new RowChanges.Builder(table, cut.version()));
                 }
             }
         }
     }
 
-    private RowChanges planInsert(Statement written, List<List<String>> parameters, Consumer<QueryResult> onQuery) {
-        Cut cut = cutOf(written);
-        Table table = cut.table(written.table());
-        Statement statement = written.withTypedParameters(table.schema());
-        List<String> given = engine.describe(bound(statement.selectGiven(), parameters.get(0)), cuts).columns().stream()
-                .map(QueryResult.ResultColumn::name)
-                .toList();
-        String select = statement.selectNew(table.schema(), given);
+    private RowChanges planInsert(Run run) {
+        Statement statement = run.statement();
+        List<List<String>> parameters = run.parameters();
+        Cut cut = cutOf(statement);
+        Table table = cut.table(statement.table());
+        Schema schema = table.schema();
+        requireTarget(run, schema);
+        InsertQuery query = InsertQuery.of(statement, schema);
+        if (!query.isValues()) {
+            query = query.withNames(namesOf(bound(query.selectGiven(), parameters.get(0))), statement, schema);
+        }
+        engine.requireStatement(
+                statement.textWith(SqlEngine.insertTarget(table.name()), statement.afterTable()),
+                single(parameters.get(0)),
+                table.name(),
+                cuts);
+        String select = "(" + query.select(schema) + ")";
+        NewValues values = new NewValues(schema, query.filled());
         RowChanges.Builder changes = new RowChanges.Builder(table, cut.version());
         for (int from = 0; from < parameters.size(); from += RUNS_PER_QUERY) {
             String runs = parameters.subList(from, Math.min(parameters.size(), from + RUNS_PER_QUERY)).stream()
-                    .map(run -> bound(select, run))
+                    .map(constants -> bound(select, constants))
                     .collect(Collectors.joining(" UNION ALL "));
             try (QueryResult rows = engine.query(runs, cuts)) {
-                onQuery.accept(rows);
+                run.onQuery().accept(rows);
                 for (List<@Nullable Object> row = rows.next(); row != null; row = rows.next()) {
-                    changes.add(row);
+                    changes.add(values.read(row));
                 }
             }
         }
         return changes.build();
     }
 
+    private List<String> namesOf(String select) {
+        return engine.describe(select, cuts).columns().stream()
+                .map(QueryResult.ResultColumn::name)
+                .toList();
+    }
+
+    /** DuckDB names no column while it lacks a parameter's type, so each is taken to be null. */
+    private List<String> namesWithoutParameters(String select) {
+        return namesOf(engine.withParameters(select, Collections.nCopies(Integer.MAX_VALUE, "NULL")));
+    }
+
     private String bound(String select, List<String> parameters) {
+        return parameters.isEmpty() ? select : engine.withParameters(select, single(parameters));
+    }
+
+    private static List<String> single(List<String> parameters) {
         if (parameters.stream()
                 .anyMatch(constant -> Words.of("(" + constant + ")").size() != 1)) {
             throw new QueryException("expected each parameter to be one expression");
         }
-        return parameters.isEmpty() ? select : engine.withParameters(select, parameters);
+        return parameters;
     }
 
-    private static RowChanges changed(Statement statement, QueryResult rows, RowChanges.Builder changes) {
+    private static RowChanges changed(
+            Statement statement, QueryResult rows, NewValues values, RowChanges.Builder changes) {
         for (List<@Nullable Object> row = rows.next(); row != null; row = rows.next()) {
             if (!(row.get(0) instanceof String source
                     && row.get(1) instanceof Integer lane
@@ -196,7 +275,7 @@ public final class Statements {
                     throw new QueryException(
                             "expected each row to match once; found one that the other tables match several times. Nothing was changed");
                 }
-                changes.add(row.subList(OriginColumns.ALL.size(), row.size()));
+                changes.add(values.read(row.subList(OriginColumns.ALL.size(), row.size())));
             }
         }
         return changes.build();

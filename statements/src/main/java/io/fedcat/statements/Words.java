@@ -1,10 +1,9 @@
 package io.fedcat.statements;
 
 import io.fedcat.engines.duckdb.QueryException;
+import io.fedcat.engines.duckdb.SqlToken;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -12,58 +11,25 @@ import java.util.stream.Stream;
  * SQL as the tokens that stand outside all brackets. That is enough to find a statement's clauses, whose text then goes to DuckDB as it
  * is. A bracketed part is one token, and comments are none.
  */
-record Words(String text, List<Token> tokens) {
-    /** Each of these ends within the text, or the text is refused. */
-    private static final Pattern TOKEN = Pattern.compile("""
-            (?<skipped> [\\s\\h\\uFEFF]++ | --[^\\n\\r]*+ )
-            | [eE]'(?:[^'\\\\]++|\\\\.|'')*+'
-            | '(?:[^']++|'')*+'
-            | "(?:[^"]++|"")*+"
-            | (?<tag>\\$(?!\\d)[\\w\\P{ASCII}]*+\\$) .*? \\k<tag>
-            | [\\w\\P{ASCII}&&\\H][\\w$\\P{ASCII}&&\\H]*+
-            | /\\*
-            | [^'"]
-            """, Pattern.COMMENTS | Pattern.DOTALL);
-
-    private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
-
-    record Token(int start, int end, String text) {
-        boolean is(String word) {
-            return text.equalsIgnoreCase(word);
-        }
-
-        /** The name that it stands for. */
-        String name() {
-            if (text.startsWith("\"")) {
-                return text.substring(1, text.length() - 1).replace("\"\"", "\"");
-            }
-            if (!Character.isLetter(text.charAt(0)) && text.charAt(0) != '_') {
-                throw new QueryException("expected a name; found " + text);
-            }
-            return text;
-        }
-    }
-
+record Words(String text, List<SqlToken> tokens) {
     /** @throws QueryException if a string, a comment or a bracket is not closed */
     static Words of(String text) {
-        List<Token> tokens = new ArrayList<>();
-        Matcher token = TOKEN.matcher(text);
+        List<SqlToken> tokens = new ArrayList<>();
         int depth = 0;
         int start = 0;
-        for (int at = 0; at < text.length(); ) {
-            if (!token.region(at, text.length()).lookingAt()) {
-                throw new QueryException("expected the end of the string or name that begins with %.40s; found none"
-                        .formatted(text.substring(at)));
+        for (SqlToken token : SqlToken.allOf(text)) {
+            if (!token.isClosed()) {
+                throw new QueryException(
+                        "expected the end of the string, name or comment that begins with %.40s; found none"
+                                .formatted(token.text()));
             }
-            String found = token.group();
-            start = depth == 0 ? at : start;
-            at = found.equals("/*") ? endOfComment(text, at) : token.end();
-            depth += "([{".contains(found) ? 1 : ")]}".contains(found) ? -1 : 0;
+            start = depth == 0 ? token.start() : start;
+            depth += "([{".contains(token.text()) ? 1 : ")]}".contains(token.text()) ? -1 : 0;
             if (depth < 0) {
                 throw new QueryException("expected an opening bracket for each closing one; found too few");
             }
-            if (depth == 0 && token.group("skipped") == null && !found.equals("/*")) {
-                tokens.add(new Token(start, at, text.substring(start, at)));
+            if (depth == 0) {
+                tokens.add(new SqlToken(start, token.end(), text.substring(start, token.end()), true));
             }
         }
         if (depth > 0) {
@@ -75,26 +41,40 @@ record Words(String text, List<Token> tokens) {
     /** The text with $1, $2 and so on in the place of its question marks, which then keep their meaning if clauses change places. */
     static String numbered(String text) {
         StringBuilder numbered = new StringBuilder();
-        Matcher token = TOKEN.matcher(text);
-        int at = 0;
-        for (int number = 0; token.region(at, text.length()).lookingAt(); ) {
-            int end = token.group().equals("/*") ? endOfComment(text, at) : token.end();
-            numbered.append(token.group().equals("?") ? " $" + ++number + " " : text.substring(at, end));
-            at = end;
-        }
-        return numbered + text.substring(at);
-    }
-
-    /** Comments nest. */
-    private static int endOfComment(String text, int start) {
-        Matcher mark = COMMENT_MARK.matcher(text).region(start, text.length());
-        for (int depth = 0; mark.find(); ) {
-            depth += mark.group().equals("/*") ? 1 : -1;
-            if (depth == 0) {
-                return mark.end();
+        int copied = 0;
+        int number = 0;
+        for (SqlToken token : SqlToken.allOf(text)) {
+            if (token.is("?")) {
+                numbered.append(text, copied, token.start())
+                        .append(" $")
+                        .append(++number)
+                        .append(' ');
+                copied = token.end();
             }
         }
-        throw new QueryException("expected the end of a comment; found none");
+        return numbered + text.substring(copied);
+    }
+
+    /** Whether that token is there, and is a part in parentheses. */
+    boolean hasParenthesesAt(int index) {
+        return index < size() && tokens.get(index).text().startsWith("(");
+    }
+
+    /** What stands between the brackets of that token. */
+    Words inside(int index) {
+        String part = get(index).text();
+        return of(part.substring(1, part.length() - 1));
+    }
+
+    /** Without any parentheses around the whole. */
+    Words bare() {
+        return size() == 1 && hasParenthesesAt(0) ? inside(0).bare() : this;
+    }
+
+    /** Its text as a column's new value. No column has a default but null. */
+    String asValue() {
+        Words bare = bare();
+        return bare.size() == 1 && bare.startsWith("DEFAULT") ? "NULL" : sql();
     }
 
     int size() {
@@ -105,7 +85,7 @@ record Words(String text, List<Token> tokens) {
         return tokens.isEmpty();
     }
 
-    Token get(int index) {
+    SqlToken get(int index) {
         if (index >= size()) {
             throw new QueryException("expected more after '%.200s'; found the end".formatted(sql()));
         }
@@ -130,7 +110,7 @@ record Words(String text, List<Token> tokens) {
     }
 
     private boolean endsANumber(int dot) {
-        return dot > 0 && Character.isDigit(tokens.get(dot - 1).text.charAt(0));
+        return dot > 0 && Character.isDigit(tokens.get(dot - 1).text().charAt(0));
     }
 
     Words upTo(int end) {
@@ -141,12 +121,12 @@ record Words(String text, List<Token> tokens) {
         return new Words(text, tokens.subList(Math.min(first, size()), size()));
     }
 
-    /** The parts between its commas. */
+    /** The parts between its commas. The last may have one behind it too. */
     List<Words> items() {
         List<Words> items = new ArrayList<>();
         int first = 0;
         for (int i = 0; i <= size(); i++) {
-            if (i == size() || tokens.get(i).is(",")) {
+            if (i == size() ? first < i || i == 0 : tokens.get(i).is(",")) {
                 items.add(upTo(i).from(first));
                 first = i + 1;
             }
@@ -156,6 +136,8 @@ record Words(String text, List<Token> tokens) {
 
     /** Its text, which begins and ends with a token. */
     String sql() {
-        return isEmpty() ? "" : text.substring(tokens.get(0).start, tokens.get(size() - 1).end);
+        return isEmpty()
+                ? ""
+                : text.substring(tokens.get(0).start(), tokens.get(size() - 1).end());
     }
 }

@@ -1,9 +1,8 @@
 package io.fedcat.cli.query;
 
+import io.fedcat.engines.duckdb.SqlToken;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * SQL text, cut at the semicolons that end its queries.
@@ -11,27 +10,16 @@ import java.util.regex.Pattern;
  * @param complete whether its last query has its semicolon
  */
 record Script(List<String> queries, boolean complete) {
-    /** One that is never closed reaches to the end of the text. */
-    private static final Pattern TOKEN = Pattern.compile("""
-            (?<comment> --[^\\n]* | /\\*.*?\\*/ )
-            | /\\*.*
-            | \\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?
-            | '[^']*'?
-            | "[^"]*"?
-            | (?<tag>\\$(?:[A-Za-z_]\\w*)?\\$) .*? (?:\\k<tag>|\\z)
-            | \\S
-            """, Pattern.COMMENTS | Pattern.DOTALL);
-
     static Script of(String text) {
         List<String> queries = new ArrayList<>();
         int start = -1;
-        for (Matcher token = TOKEN.matcher(text); token.find(); ) {
-            if (token.group().equals(";")) {
+        for (SqlToken token : SqlToken.allOf(text)) {
+            if (token.is(";")) {
                 if (start >= 0) {
                     queries.add(text.substring(start, token.start()).strip());
                 }
                 start = -1;
-            } else if (start < 0 && token.group("comment") == null) {
+            } else if (start < 0) {
                 start = token.start();
             }
         }

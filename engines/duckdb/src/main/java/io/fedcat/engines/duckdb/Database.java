@@ -144,6 +144,14 @@ final class Database implements AutoCloseable {
         }
     }
 
+    void requireBinding(String sql) {
+        try {
+            prepare(sql).close();
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
     /** Returns the SQL that calls it. */
     String register(SplitFunction function) {
         return instance.functions().add(function);

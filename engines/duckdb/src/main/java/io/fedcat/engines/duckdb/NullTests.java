@@ -13,6 +13,10 @@ import java.util.List;
  * nulls if the bounds in the page's header show that the text fails, and then gives all the page's rows as nulls. fedcat's own pages have no bounds.
  */
 final class NullTests {
+    /** These give a reader filters. They are off for a query that names a file itself, since no view stands before that. */
+    static final String PUSHING_OPTIMIZERS =
+            "filter_pushdown,cte_filter_pusher,join_filter_pushdown,top_n,statistics_propagation";
+
     private NullTests() {}
 
     /**

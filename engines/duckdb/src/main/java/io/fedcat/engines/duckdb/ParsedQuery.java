@@ -29,13 +29,11 @@ record ParsedQuery(
         Schemas schemas) {
     private static final Pattern EXPLAIN = Pattern.compile("(?i)^\\s*EXPLAIN(\\s+ANALYZE)?\\b");
 
-    /** Before it parses, DuckDB turns these into plain spaces wherever it believes that it is outside a string. */
-    private static final Pattern OTHER_SPACE =
-            Pattern.compile("[\\u00A0\\u2000-\\u200F\\u202F\\u205F\\u2060\\u3000\\uFEFF]");
+    private static final Pattern OTHER_SPACE = Pattern.compile("[" + SqlToken.OTHER_SPACES + "]");
 
     private static final Pattern BEGINS_A_STRING_OR_COMMENT = Pattern.compile("['\"$]|--|/\\*");
 
-    /** A string, a quoted name, a comment to the end of its line, or a word. */
+    /** A string, a quoted name, a comment or a word, as DuckDB's pass over the spaces sees them. Its parser sees {@link SqlToken}s. */
     private static final Pattern TOKEN = Pattern.compile(
             "'[^']*+'|\"[^\"]*+\"|--[^\\n\\r]*+|(\\$(?!\\d)[\\w\\P{ASCII}]*+\\$).*?(?:\\1|\\z)"
                     + "|(?<word>[\\w\\P{ASCII}][\\w$\\P{ASCII}]*+)",
@@ -67,6 +65,8 @@ record ParsedQuery(
                 .distinct()
                 .toList();
         boolean keepsOrder = tables.isEmpty()
+                || NamedFiles.mayBeRead(parsed)
+                || limitsOtherRows(parsed)
                 || !Trees.nodesOfType(parsed, "ORDER_MODIFIER").isEmpty()
                 || !Trees.nodesOfType(parsed, "SET_OPERATION_NODE").isEmpty();
         return new ParsedQuery(
@@ -83,6 +83,13 @@ record ParsedQuery(
                                         && table.path("table_name").asText().endsWith(Schemas.WITH_ORIGINS))
                                 .map(ParsedQuery::nameOf)
                                 .collect(Collectors.toSet())));
+    }
+
+    /** Whether a LIMIT may choose among the rows of a function or of VALUES, which have an order. */
+    private static boolean limitsOtherRows(JsonNode tree) {
+        return !Trees.nodesOfType(tree, "LIMIT_MODIFIER").isEmpty()
+                && !(Trees.nodesOfType(tree, "TABLE_FUNCTION").isEmpty()
+                        && Trees.nodesOfType(tree, "EXPRESSION_LIST").isEmpty());
     }
 
     /** DuckDB's pass over the spaces knows neither block comments nor escapes, and takes the end of a name like a$b$ to begin a string. */

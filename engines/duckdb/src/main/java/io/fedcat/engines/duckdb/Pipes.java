@@ -8,15 +8,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Refuses a query that reads a pipe. DuckDB opens a query's files more than once, and would then find the pipe empty. */
 final class Pipes {
-    /** These open no file, and their arguments may be large, or depend on other tables. */
-    private static final Pattern WITHOUT_FILES =
-            Pattern.compile("(?i)range|generate_series|unnest|json_each|json_tree|repeat|repeat_row");
-
     /** DuckDB binds the argument of {@code repeat} as it does that of any table function, and then returns it. */
     private static final String ECHO =
             "SELECT if(typeof(#1) = 'JSON', to_json(#1::varchar), to_json([#1]))::varchar FROM repeat(NULL, 1)";
@@ -30,7 +25,8 @@ final class Pipes {
                 .forEach(table -> refuse(table.path("table_name").asText()));
         for (JsonNode reference : Trees.nodesOfType(tree, "TABLE_FUNCTION")) {
             String function = reference.at("/function/function_name").asText();
-            if (WITHOUT_FILES.matcher(function).matches()) {
+            // Their arguments may be large, or depend on other tables.
+            if (NamedFiles.WITHOUT_FILES.matcher(function).matches()) {
                 continue;
             }
             // Options may come first if they are named, so the first argument that is no option names the files.

@@ -1,5 +1,6 @@
 package io.fedcat.engines.duckdb;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +76,7 @@ public final class SqlEngine {
     /** @param tooNarrow the reach of the DuckDB that was tried first, if any */
     private QueryResult.Plan plan(
             ParsedQuery query, List<Table> tables, @Nullable Reach tooNarrow, Phases phases, EarlyStop bet) {
-        Database database = tooNarrow == null ? open(query, tables) : Database.open(options);
+        Database database = tooNarrow == null ? open(query.tree(), tables) : Database.open(options);
         try {
             // To keep the order in which they were read, DuckDB would pull all the splits through one thread. Without
             // that setting, though, a stream ignores even ORDER BY.
@@ -88,7 +90,7 @@ public final class SqlEngine {
                 return plan(query, tables, earlier.get(), phases, bet);
             }
             if (!defined.binds()) {
-                requireBinding(database, query);
+                database.requireBinding(query.text());
             }
             return new QueryResult.Plan(
                     database,
@@ -117,7 +119,7 @@ public final class SqlEngine {
                 tables = query.tables().stream().map(held.cut()::table).toList();
             }
         }
-        try (Database database = open(query, tables)) {
+        try (Database database = open(query.tree(), tables)) {
             // It needs no more than any query of these tables, so no earlier reach is too narrow.
             confine(database, tables, null);
             createSchemas(database, query);
@@ -144,6 +146,44 @@ public final class SqlEngine {
         }
     }
 
+    /** The catalog's tables that a query names. */
+    public List<TableName> tablesOf(String sql) {
+        return parseWithSchemas(sql).tables();
+    }
+
+    /**
+     * Has DuckDB bind an UPDATE, a DELETE or an INSERT against empty tables, without running it. It throws as {@link #describe} does.
+     *
+     * @param sql an INSERT names its table as {@link #insertTarget}
+     * @param constants as for {@link #withParameters}
+     */
+    public void requireStatement(String sql, List<String> constants, TableName target, CutSource cuts) {
+        ParsedQuery trial;
+        try (Database database = new Database(Instances.any(options))) {
+            trial = ParsedQuery.parse(database, TrialStatement.asQuery(sql));
+            if (!constants.isEmpty()) {
+                trial = ParsedQuery.parse(database, Placeholders.fill(trial, constants));
+            }
+            check(TrialStatement.treeOfClauses(trial), database);
+            trial = trial.withSchemas(database);
+        }
+        try (HeldCut held = cuts.take(Stream.concat(Stream.of(target), trial.tables().stream())
+                .distinct()
+                .toList())) {
+            List<Table> tables = trial.tables().stream().map(held.cut()::table).toList();
+            try (Database database = open(TrialStatement.treeOfClauses(trial), tables)) {
+                confine(database, tables, null);
+                createSchemas(database, trial);
+                TrialStatement.bind(database, trial, tables, held.cut().table(target));
+            }
+        }
+    }
+
+    /** See {@link #requireStatement}. */
+    public static String insertTarget(TableName table) {
+        return Sql.name(table + "$");
+    }
+
     private ParsedQuery parseWithSchemas(String sql) {
         try (Database database = new Database(Instances.any(options))) {
             return parse(database, sql).withSchemas(database);
@@ -157,26 +197,30 @@ public final class SqlEngine {
 
     private ParsedQuery parse(Database database, String sql) {
         ParsedQuery query = ParsedQuery.parse(database, sql);
+        check(query.tree(), database);
+        return query;
+    }
+
+    private void check(JsonNode tree, Database database) {
         if (sandbox != null) {
-            UntrustedSql.check(query.tree());
+            UntrustedSql.check(tree);
         } else {
-            Pipes.refuse(query.tree(), database);
+            Pipes.refuse(tree, database);
             // DuckDB would list its own tables, which are only those that the query names.
-            if (Trees.nodesOfType(query.tree(), "SHOW_REF").stream()
+            if (Trees.nodesOfType(tree, "SHOW_REF").stream()
                     .filter(show -> !show.has("query"))
                     .anyMatch(show -> !show.path("table_name").asText().contains("databases"))) {
                 throw new QueryException("expected SHOW TABLES, or DESCRIBE with a table as namespace.name");
             }
         }
-        return query;
     }
 
-    private Database open(ParsedQuery query, List<Table> tables) {
+    private Database open(JsonNode tree, List<Table> tables) {
         if (sandbox != null) {
             return new Database(Instances.forTables(options, sandbox, idsOf(tables)));
         }
         Database database = Database.open(options);
-        if (!UntrustedSql.allows(query.tree())) {
+        if (!UntrustedSql.allows(tree)) {
             database.spoil();
         }
         return database;
@@ -202,14 +246,6 @@ public final class SqlEngine {
         database.restartWithoutStreaming();
         define(database, query, tables, new Phases(), bet);
         return database.prepare("EXPLAIN ANALYZE " + query.select());
-    }
-
-    private static void requireBinding(Database database, ParsedQuery query) {
-        try {
-            database.prepare(query.text()).close();
-        } catch (SQLException e) {
-            throw database.explain(e);
-        }
     }
 
     /** @param binds whether the trial has shown that the query fits its tables */

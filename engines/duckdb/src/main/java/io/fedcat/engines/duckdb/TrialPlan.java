@@ -44,9 +44,8 @@ final class TrialPlan {
 
     static TrialPlan of(Database database, ParsedQuery query, List<Table> tables) {
         for (Table table : tables) {
-            database.execute(query.schemas().columnsOf(table).stream()
-                    .map(column -> Sql.name(column.name()) + " " + Sql.type(column.type()))
-                    .collect(joining(", ", "CREATE TABLE " + query.schemas().nameOf(table.name()) + " (", ")")));
+            database.execute(Sql.createTable(
+                    query.schemas().nameOf(table.name()), query.schemas().columnsOf(table)));
         }
         // It stays off for the query itself too.
         String unsound = MovedOperands.misleadRewriter(query) || DateTruncation.misleadsRewriter(database, query)
@@ -55,7 +54,8 @@ final class TrialPlan {
         database.execute("SET disabled_optimizers = " + Sql.string(otherOptimizers(database) + "," + unsound));
         JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
                 .formatted(Sql.string(query.select()))));
-        database.execute("SET disabled_optimizers = " + Sql.string(unsound));
+        String unsafe = NamedFiles.mayReadParquet(query.tree()) ? NullTests.PUSHING_OPTIMIZERS + "," : "";
+        database.execute("SET disabled_optimizers = " + Sql.string(unsafe + unsound));
         tables.forEach(table -> database.execute("DROP TABLE " + query.schemas().nameOf(table.name())));
         return new TrialPlan(plan, query.schemas());
     }

@@ -19,16 +19,18 @@ final class NestedJson {
 
     private final String text;
     private final JsonParser json;
+    private final NestedValues.OtherFields otherFields;
 
-    private NestedJson(String text, JsonParser json) {
+    private NestedJson(String text, JsonParser json, NestedValues.OtherFields otherFields) {
+        this.otherFields = otherFields;
         this.text = text;
         this.json = json;
     }
 
     /** The value as {@link NestedValues} takes it. The type says only how its numbers are kept, and what stays text. */
-    static Object parse(String text, ColumnType type) {
+    static Object parse(String text, ColumnType type, NestedValues.OtherFields otherFields) {
         try (JsonParser json = JsonRecords.JSON.createParser(text.toCharArray())) {
-            Object value = json.nextToken() == null ? null : new NestedJson(text, json).read(type);
+            Object value = json.nextToken() == null ? null : new NestedJson(text, json, otherFields).read(type);
             return value == null || json.nextToken() != null ? text : value;
         } catch (IOException e) {
             String detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.toString();
@@ -129,11 +131,11 @@ final class NestedJson {
     }
 
     /** @param likely where the search begins, since records mostly have their fields in order */
-    private static @Nullable ColumnType fieldOf(ColumnType struct, String name, int likely) {
+    private @Nullable ColumnType fieldOf(ColumnType struct, String name, int likely) {
         List<NestedType.Child> fields = struct.children();
         for (int i = 0; i < fields.size(); i++) {
             NestedType.Child field = fields.get((likely + i) % fields.size());
-            if (field.name().equals(name)) {
+            if (otherFields.isSame(field.name(), name)) {
                 return field.type();
             }
         }

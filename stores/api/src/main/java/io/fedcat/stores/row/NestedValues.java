@@ -32,7 +32,11 @@ public final class NestedValues {
         /** As in a log's records, whose names must match exactly. */
         IGNORED,
         /** As in a user's input, whose value would be lost. Case does not matter there. */
-        REFUSED
+        REFUSED;
+
+        boolean isSame(String field, String given) {
+            return this == IGNORED ? field.equals(given) : field.equalsIgnoreCase(given);
+        }
     }
 
     /** The value passes {@link RowLength#MAX_READ}. A short text can stand for very many nulls. */
@@ -65,7 +69,8 @@ public final class NestedValues {
         }
         NestedValues fitting = new NestedValues(otherFields, scalars);
         try {
-            return fitting.whole(value instanceof String text ? NestedJson.parse(text, type) : value, type);
+            return fitting.whole(
+                    value instanceof String text ? NestedJson.parse(text, type, otherFields) : value, type);
         } catch (TooLongException e) {
             throw e;
         } catch (IllegalArgumentException e) {

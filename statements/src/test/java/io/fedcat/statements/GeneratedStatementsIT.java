@@ -1,0 +1,279 @@
+package io.fedcat.statements;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.duckdb.QueryException;
+import io.fedcat.engines.duckdb.Sql;
+import io.fedcat.engines.duckdb.SqlEngine;
+import io.fedcat.engines.duckdb.SqlOptions;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Statements that are put together from awkward parts must leave the rows that DuckDB leaves, and be refused where DuckDB refuses them. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class GeneratedStatementsIT {
+    private static final List<String> COLUMNS = List.of(
+            "id long",
+            "n long",
+            "d decimal(20,2)",
+            "s string",
+            "u string",
+            "b list<binary>",
+            "l list<long>",
+            "p struct<a:int,b:string>");
+    private static final String ALL = "SELECT t::varchar FROM n.t ORDER BY 1";
+    private static final String FIRST_ROWS = "INSERT INTO n.t (id, s) VALUES (1, 'sql'), (2, 'steel'), (3, NULL)";
+    private static final List<String> GAPS =
+            List.of(" ", " ", " ", "\n", "/**/", " /* ; /* WHERE */ FROM */ ", " -- ; FROM\r");
+    private static final Map<String, List<String>> VALUES = new TreeMap<>(Map.of(
+            "n", List.of("9007199254740993", "1e3", "'007'", "2.5", "DEFAULT", "-4", "(SELECT max(id) FROM n.t)"),
+            "d", List.of("12345678901234567.89", "1e3", "1", "'2.505'", "NULL"),
+            "s",
+                    List.of(
+                            "1",
+                            "2.50",
+                            "'007'",
+                            "true",
+                            "e'it\\'s; FROM'",
+                            "$a$ ' $a$",
+                            "DATE '2027-01-09'",
+                            "(DEFAULT)"),
+            "b", List.of("['abcd']", "['\\xFF'::blob]", "[]", "NULL"),
+            "l", List.of("[9007199254740993]", "[1e3]", "[1.5, NULL]", "'[1]'", "'[2]'::json", "['3']"),
+            "p", List.of("{a: 1, b: 2.50}", "{B: 'x'}", "row(2, 'y')", "{b: 1, a: '3'}", "NULL")));
+    private static final List<String> ASSIGNMENTS = List.of(
+            "u = to_json(@)",
+            "u = @::varchar",
+            "u = @.to_json()",
+            "u = (SELECT @::varchar)",
+            "(id, u) = (@.id + 1, 'x')",
+            "u = COLUMNS('^[su]$'), id = 7",
+            "u = unnest(['a'])",
+            "id = row_number() OVER ()",
+            "id = max(@.id)",
+            "u = @.s ,");
+    private static final List<String> CONDITIONS = List.of(
+            "",
+            "WHERE @::varchar LIKE '%sql%'",
+            "WHERE n.t.id = 2",
+            "WHERE @.id > 1",
+            "WHERE COLUMNS(*) IS NOT NULL",
+            "WHERE @ IN (SELECT o FROM n.t o WHERE id < 3)",
+            "WHERE @.id = (SELECT min(n.t.id) FROM n.t)",
+            "# (VALUES (2)) v(t) WHERE t = id",
+            "# (VALUES (2)) v(k) WHERE k = id AND @::varchar NOT LIKE '%origin%'",
+            "# (SELECT @.id AS k) WHERE k = 1");
+
+    @TempDir
+    private Path dir;
+
+    private final Stores stores = new Stores();
+    private final SqlEngine engine = new SqlEngine(stores, SqlOptions.forThreads(4));
+    private final Random random = new Random(1);
+    private LocalCluster cluster;
+    private FedcatClient client;
+    private Statements statements;
+    private Connection model;
+
+    @BeforeEach
+    void start() throws SQLException {
+        cluster = LocalCluster.in(dir.resolve("cluster")).inMemory().start();
+        client = FedcatClient.connect(cluster.clientOptions());
+        statements = new Statements(
+                client,
+                engine,
+                table -> WorkerContext.of(client, stores, table, "ana").withListener(event -> {}));
+        List<ColumnSpec> columns = COLUMNS.stream()
+                .map(column -> column.split(" ", -1))
+                .map(words -> new ColumnSpec(words[0], ColumnType.parse(words[1]), false))
+                .toList();
+        SourceSpec files = SourceSpec.files("files", dir.resolve("files").toString());
+        client.submit(Commit.of("ana", new CreateTable(TableName.parse("n.t"), columns, List.of(files))))
+                .join()
+                .orThrow();
+        model = DriverManager.getConnection("jdbc:duckdb:");
+        inModel(columns.stream()
+                .map(column -> column.name() + " " + Sql.type(column.type()))
+                .collect(joining(", ", "CREATE SCHEMA n; CREATE TABLE n.t (", ")")));
+    }
+
+    @AfterEach
+    void stop() throws SQLException {
+        try (LocalCluster nodes = cluster;
+                FedcatClient open = client;
+                Stores own = stores) {
+            model.close();
+        }
+    }
+
+    @Test
+    void insertsAgree() throws SQLException {
+        compare("INSERT INTO n.t DEFAULT VALUES");
+        compare("INSERT INTO n.t BY NAME SELECT 1 AS id, 2 AS id");
+        for (int i = 0; i < 60; i++) {
+            List<String> columns = VALUES.keySet().stream()
+                    .filter(name -> name.equals("s") || random.nextBoolean())
+                    .toList();
+            String rows = Stream.generate(
+                            () -> columns.stream().map(this::valueOf).collect(joining("," + pick(GAPS), "(", ")")))
+                    .limit(1 + random.nextInt(3))
+                    .collect(joining(", "));
+            String query = pick(List.of("VALUES %s", "VALUES %s", "VALUES %s,", "(VALUES %s)", "VALUES %s LIMIT 2"))
+                    .formatted(rows);
+            compare(spaced(
+                    "INSERT", "INTO", "n.t", pick(List.of("", "AS x")), "(" + String.join(", ", columns) + ")", query));
+        }
+    }
+
+    @Test
+    void updatesAndDeletesAgree() throws SQLException {
+        for (int i = 0; i < 60; i++) {
+            if (i % 3 == 0) {
+                compare("DELETE FROM n.t");
+                compare(FIRST_ROWS);
+            }
+            String alias = pick(List.of("", "", "AS \"a b\"", "x"));
+            String column = pick(List.copyOf(VALUES.keySet()));
+            String condition = CONDITIONS.get(i % CONDITIONS.size());
+            String sql = i % 3 == 2
+                    ? spaced("DELETE", "FROM", "n.t", alias, condition.replace("#", "USING"))
+                    : spaced(
+                            "UPDATE",
+                            "n.t",
+                            alias,
+                            "SET",
+                            column,
+                            "= " + valueOf(column),
+                            ",",
+                            pick(ASSIGNMENTS),
+                            condition.replace("#", "FROM"));
+            compare(sql.replace("@", alias.isEmpty() ? "t" : alias.replace("AS ", "")));
+        }
+    }
+
+    @Test
+    void whatDuckDbWouldDropOrGarbleIsKeptOrRefused() {
+        statements.execute("INSERT INTO n.t (p) VALUES ({a: 1}), ('{\"A\": 2, \"B\": \"caf\\u00e9\\n\"}')");
+        statements.executeBatch(
+                "INSERT INTO n.t (p) VALUES (?)", List.of(List.of("'{\"a\": 3, \"b\": \"\\t\"}'")), saved -> {});
+        Map.of(
+                        "UPDATE n.t SET p = {a: 1, c: 2}", "found 'c'",
+                        "UPDATE n.t SET p = '{\"c\": 2}'::json", "found 'c'",
+                        "UPDATE n.t SET u = (SELECT to_json(r) FROM (SELECT t.*) r)", "Write unnest(t)")
+                .forEach((sql, cause) ->
+                        assertThatThrownBy(() -> statements.execute(sql)).hasMessageContaining(cause));
+        assertThat(query("SELECT p.b FROM n.t ORDER BY p.a")).containsExactly(null, "café\n", "\t");
+        statements.execute("UPDATE n.t SET u = (SELECT to_json(r) FROM (SELECT unnest(t)) r)");
+        assertThat(query("SELECT DISTINCT len(json_keys(u)) FROM n.t")).containsExactly((long) COLUMNS.size());
+    }
+
+    @Test
+    void aBatchOfValuesIsOneCommitUnlessItReadsItsTable() {
+        List<List<String>> runs = List.of(List.of("1"), List.of("'x'"));
+        assertThatThrownBy(() -> statements.executeBatch(
+                        "INSERT INTO n.t (id, s) VALUES (?, 'from the table')", runs, saved -> {}))
+                .hasMessageContaining("'x'");
+        assertThat(query(ALL)).isEmpty();
+
+        statements.executeBatch("INSERT INTO n.t (s, id) VALUES (?, (SELECT count(*) FROM n.t))", runs, saved -> {});
+        assertThat(query("SELECT id FROM n.t ORDER BY 1")).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aFilterOnAFileOfPyArrowsFindsOnlyItsNulls() {
+        statements.execute(
+                "INSERT INTO n.t (id, s) FROM 'src/test/resources/no-dictionary.parquet' WHERE status IS DISTINCT FROM 'void'");
+        assertThat(query("SELECT id FROM n.t ORDER BY 1")).containsExactly(1L, 3L, 5L);
+    }
+
+    @Test
+    void pagesOfAFileDoNotOverlapBesideATable() throws SQLException {
+        statements.execute(FIRST_ROWS);
+        Path file = dir.resolve("input.parquet");
+        inModel("COPY (SELECT range AS n, 1 AS id FROM range(1000000)) TO '%s'".formatted(file));
+        String page = "(FROM '%s' LIMIT 100000 OFFSET 500000) page JOIN n.t USING (id)".formatted(file);
+
+        // Threads may happen to keep the order, so the setting is looked at too.
+        assertThat(query("SELECT DISTINCT current_setting('preserve_insertion_order') FROM " + page))
+                .containsExactly(true);
+        statements.execute("INSERT INTO n.t (n) SELECT page.n FROM " + page);
+        assertThat(query("SELECT [min(n), max(n)] FROM n.t")).containsExactly(List.of(500_000L, 599_999L));
+    }
+
+    private void compare(String sql) throws SQLException {
+        long count;
+        try {
+            count = inModel(sql);
+        } catch (SQLException refusal) {
+            assertThatThrownBy(() -> statements.execute(sql), "%s: %s", sql, refusal)
+                    .isInstanceOfAny(QueryException.class, CatalogException.class);
+            return;
+        }
+        assertThatCode(() -> assertThat(statements.execute(sql).rows()).isEqualTo(count))
+                .as(sql)
+                .doesNotThrowAnyException();
+        List<Object> expected = new ArrayList<>();
+        try (PreparedStatement query = model.prepareStatement(ALL);
+                ResultSet rows = query.executeQuery()) {
+            while (rows.next()) {
+                expected.add(rows.getString(1));
+            }
+        }
+        assertThat(query(ALL)).as(sql).isEqualTo(expected);
+    }
+
+    private List<@Nullable Object> query(String sql) {
+        List<@Nullable Object> values = new ArrayList<>();
+        engine.query(sql, CutSource.newest(client)).toList().forEach(row -> values.add(row.get(0)));
+        return values;
+    }
+
+    private long inModel(String sql) throws SQLException {
+        try (java.sql.Statement statement = model.createStatement()) {
+            return statement.executeUpdate(sql);
+        }
+    }
+
+    private String valueOf(String column) {
+        return pick(requireNonNull(VALUES.get(column)));
+    }
+
+    private String spaced(String... parts) {
+        return Stream.of(parts).map(part -> pick(GAPS) + part).collect(joining());
+    }
+
+    private String pick(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
