@@ -14,6 +14,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.KeyedOrders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,6 +80,10 @@ final class Engines implements AutoCloseable {
 
     TrinoEngine trino() {
         return trino.orElseThrow();
+    }
+
+    URI catalogUrl() {
+        return cluster.urls().get(0);
     }
 
     FedcatClient client() {

@@ -12,6 +12,8 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,6 +155,26 @@ class TrinoLongIT {
         await("the query's pin to be released")
                 .atMost(PATIENCE)
                 .until(() -> engines.client().pins().join().pins().isEmpty());
+    }
+
+    /** Trino names the tables in turn, and the second one's catalog has a row of the first updated. */
+    @Test
+    void anEditWhileAJoinIsPlannedShowsOneVersionOfItsRow() throws IOException {
+        LiveTable orders = engines.create("r.orders", List.of("id long", "n long"));
+        orders.ingest(List.of(Map.of("id", 1, "n", 0)));
+        orders.moveAll(LOG, FILES);
+        engines.create("r.ports", List.of("id long")).ingest(List.of(Map.of("id", 1)));
+        Runnable update = () -> new TableCorrector(orders.context(), null)
+                .apply(List.of(Correction.update(Map.of("id", 1L), Map.of("n", 1L))));
+
+        try (Tripwire slow = new Tripwire(engines.catalogUrl(), update)) {
+            trino.query("CREATE CATALOG slow USING fedcat WITH (\"fedcat.url\" = '%s')".formatted(slow.url()));
+
+            assertThat(trino.query("SELECT n FROM [r.orders] JOIN slow.r.ports USING (id) JOIN [r.ports] USING (id)"))
+                    .containsExactly(List.of("1"));
+        } finally {
+            trino.query("DROP CATALOG IF EXISTS slow");
+        }
     }
 
     @Test

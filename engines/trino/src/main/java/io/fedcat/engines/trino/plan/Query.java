@@ -42,13 +42,11 @@ public final class Query {
         return Names.unless(
                         ErrorCode.UNKNOWN_TABLE,
                         () -> version.isPresent() ? at(name, version.getAsLong()) : own.plan(name))
-                .map(table -> new ScanHandle(table, version, TupleDomain.all()));
+                .map(table -> new ScanHandle(table, version.isPresent() ? null : own, version, TupleDomain.all()));
     }
 
     public synchronized TableScan scan(ScanHandle handle) {
-        Table table = handle.version().isPresent()
-                ? handle.table()
-                : own.scan(handle.table().name());
+        Table table = handle.scanned();
         return TableScan.of(table).where(Pushdown.filterOf(handle.wanted(), table));
     }
 
