@@ -1,18 +1,24 @@
 package io.fedcat.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.Jvm;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +130,67 @@ class ChangesIT extends OnOneNode {
         assertThat(changes("")).isEmpty();
         run("table detach --discard", table, "log").text();
         run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a source was detached");
+    }
+
+    @Test
+    void parquetHasEveryValueOfANestedColumn() {
+        run(
+                        "schema add-column",
+                        table,
+                        "stops",
+                        "list<struct<city: string, Zip: int, at: map<string, struct<seen: timestamptz, seal: uuid>>>>")
+                .text();
+        run(
+                        "sql",
+                        ("INSERT INTO %s VALUES (1, 0, [{city: 'Oslo', Zip: 150, \"at\": MAP {'in': {seen: '2020-01-02 03:04:05Z'::timestamptz,"
+                                        + " seal: '00000000-0000-0000-0000-000000000007'::uuid}}}])")
+                                .formatted(table))
+                .text();
+        Path file = home.resolve("out.parquet");
+
+        run("changes", table, home.resolve("cursor"), "--parquet", file).text();
+
+        assertThat(run("sql --json", "SELECT stops FROM '%s'".formatted(file)).text())
+                .contains("Oslo")
+                .isEqualTo(run("sql --json", "SELECT stops FROM " + table).text());
+    }
+
+    /** Nobody reads the first run's output until the second has begun, and it is more than a pipe holds. */
+    @Test
+    void runsWithOneCursorTakeTurns(@TempDir Path elsewhere) throws Exception {
+        try (LocalCluster node = LocalCluster.in(elsewhere).nodes(1).start()) {
+            String catalog = "--catalog=" + node.catalogUrl();
+            Path definition = Files.copy(home.resolve("table.yaml"), elsewhere.resolve("table.yaml"));
+            Run.of(catalog + " table create -f", definition, "--store-dir", elsewhere)
+                    .text();
+            Run.of(catalog + " sql", "INSERT INTO %s SELECT range, 0 FROM range(100000)".formatted(table))
+                    .text();
+            List<String> command = new ArrayList<>(Jvm.command(List.of("-Xmx256m"), Fedcat.class));
+            command.addAll(List.of(
+                    catalog, "changes", "--csv", table, home.resolve("cursor").toString()));
+            Path output = elsewhere.resolve("second.txt");
+
+            Process first = new ProcessBuilder(command)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            try (BufferedReader rows = first.inputReader(UTF_8)) {
+                assertThat(rows.readLine()).isEqualTo("id,n");
+                Process second = new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(output.toFile())
+                        .start();
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() ->
+                                !second.isAlive() || Files.readString(output).contains("waiting"));
+
+                assertThat(rows.lines().count()).isEqualTo(100_000);
+                assertThat(List.of(first.waitFor(), second.waitFor())).containsOnly(0);
+            }
+            assertThat(Files.readAllLines(output).stream()
+                            .filter(line -> line.endsWith(",0"))
+                            .count())
+                    .isZero();
+        }
     }
 
     private List<String> changes(String options) {

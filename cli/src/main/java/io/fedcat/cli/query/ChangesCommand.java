@@ -12,10 +12,12 @@ import io.fedcat.engines.flight.arrow.ParquetOutput;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -77,8 +79,24 @@ public final class ChangesCommand extends CatalogCommand implements Callable<Int
         if (Stream.of(json(), csv, parquet != null).filter(chosen -> chosen).count() > 1) {
             throw ExitCode.USAGE.failure("expected one of --json, --csv and --parquet; found more");
         }
+        Path named = (next == null ? cursor : next).toAbsolutePath();
+        Path target = Files.exists(named) ? named.toRealPath() : named;
+        try (FileChannel lock = FileChannel.open(
+                target.resolveSibling("." + target.getFileName() + ".lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                err().println("fedcat: waiting for another run with the cursor " + named);
+                err().flush();
+                lock.lock();
+            }
+            printAndAdvance(target);
+        }
+        return 0;
+    }
+
+    private void printAndAdvance(Path target) throws IOException {
         ChangeCursor since = Files.notExists(cursor) ? null : Json.read(Files.readAllBytes(cursor), ChangeCursor.class);
-        Path target = (next == null ? cursor : next).toAbsolutePath();
         // First, so that a place which cannot be written costs no reading.
         Path draft = Files.createTempFile(requireNonNull(target.getParent()), ".cursor", ".tmp");
         try (Stores stores = new Stores(personalStoreSettings());
@@ -94,10 +112,10 @@ public final class ChangesCommand extends CatalogCommand implements Callable<Int
             }
             Files.write(draft, Json.write(changes.next()), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+            Disk.syncWithName(target);
         } finally {
             Files.deleteIfExists(draft);
         }
-        return 0;
     }
 
     private void print(Changes changes) throws IOException {

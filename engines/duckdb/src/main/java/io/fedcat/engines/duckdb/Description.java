@@ -3,13 +3,13 @@ package io.fedcat.engines.duckdb;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.DuckDbText;
 import java.nio.charset.StandardCharsets;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 
@@ -30,8 +30,7 @@ public record Description(
     /** A table's columns, as a query of all of them would return them. */
     public static List<ResultColumn> columnsOf(List<Column> columns) {
         return columns.stream()
-                .map(column ->
-                        new ResultColumn(column.name(), Sql.type(column.type()).toUpperCase(Locale.ROOT)))
+                .map(column -> new ResultColumn(column.name(), DuckDbText.typeInResults(column.type())))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -31,6 +32,13 @@ public final class DuckDbText {
             case BINARY -> "blob";
             case NESTED -> shape(type, DuckDbText::type);
         };
+    }
+
+    /** As a query's result names it: in capitals, but for the names of a struct's fields. */
+    public static String typeInResults(ColumnType type) {
+        return type instanceof NestedType
+                ? shape(type, DuckDbText::typeInResults)
+                : type(type).toUpperCase(Locale.ROOT);
     }
 
     /** A nested value as {@link #fromText} takes it. */
@@ -89,10 +97,10 @@ public final class DuckDbText {
             return inner.apply(list.element()) + "[]";
         }
         if (type instanceof NestedType.MapOf map) {
-            return "map(%s, %s)".formatted(inner.apply(map.key()), inner.apply(map.value()));
+            return "MAP(%s, %s)".formatted(inner.apply(map.key()), inner.apply(map.value()));
         }
         return type.children().stream()
                 .map(field -> "\"%s\" %s".formatted(field.name(), inner.apply(field.type())))
-                .collect(Collectors.joining(", ", "struct(", ")"));
+                .collect(Collectors.joining(", ", "STRUCT(", ")"));
     }
 }

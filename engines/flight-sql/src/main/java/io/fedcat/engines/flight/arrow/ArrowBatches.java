@@ -146,7 +146,16 @@ public final class ArrowBatches {
             set(members.get(0), index, entry.getKey());
             set(members.get(1), index, entry.getValue());
         } else {
-            members.forEach(member -> set(member, index, ((Map<?, ?>) value).get(member.getName())));
+            Map<?, ?> byName = (Map<?, ?>) value;
+            int found = 0;
+            for (FieldVector member : members) {
+                found += byName.containsKey(member.getName()) ? 1 : 0;
+                set(member, index, byName.get(member.getName()));
+            }
+            if (found < byName.size()) {
+                throw new IllegalStateException(
+                        "expected the members of %s; found %s".formatted(vector.getField(), byName.keySet()));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.fedcat.engines.flight.arrow;
 
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
+import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a query's rows to a Parquet file, a batch at a time. The file appears only once all the rows are in it. */
+/** Writes a query's rows to a Parquet file, a batch at a time. The file appears only once all the rows are in it, and is then durable. */
 public final class ParquetOutput {
     private ParquetOutput() {}
 
@@ -36,7 +37,9 @@ public final class ParquetOutput {
         try (BufferAllocator memory = ArrowMemory.newAllocator();
                 Batches batches = new Batches(memory, columns, rows)) {
             long written = copy(memory, batches, selectList(columns), partial);
+            Disk.sync(partial);
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            Disk.syncWithName(file.toAbsolutePath());
             return written;
         } finally {
             Files.deleteIfExists(partial);
