@@ -8,7 +8,6 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
-import io.fedcat.stores.row.Values;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -55,18 +54,18 @@ final class DeleteIndex implements ManifestCache.Sized {
             "content_size_in_bytes");
 
     /**
-     * @param partition its spec's id and its values, or nothing if the spec has no fields
      * @param keys the fields by which it names rows, each in its widest type. It has none if it names their positions.
      */
-    record Delete(DeleteFile file, List<Object> partition, List<FileField> keys) {}
+    record Delete(DeleteFile file, OwnersPartition partition, List<FileField> keys) {}
 
     /** @param listed its path as the manifest spells it, and so as delete files do */
-    record Target(String listed, long sequenceNumber, List<Object> partition) {}
+    record Target(String listed, long sequenceNumber, OwnersPartition partition) {}
 
     private final FileIO io;
     private final Map<String, Target> targets = new HashMap<>();
     private final Map<String, List<Delete>> byDataFile = new HashMap<>();
-    private final Map<List<Object>, List<Delete>> byPartition = new HashMap<>();
+    private final Map<OwnersPartition, List<Delete>> byPartition = new HashMap<>();
+    private boolean knowsAllPartitions = true;
     private long deleteFiles;
     private long equalityRows;
 
@@ -75,7 +74,8 @@ final class DeleteIndex implements ManifestCache.Sized {
         for (Listing listing : AttachedSnapshot.fromManifestList(io, snapshotId, pointer)) {
             PartitionSpec spec = specOf(listing.manifest());
             for (Target target : new Listing(io, listing.manifest(), Map.of(spec.specId(), spec))
-                    .bareFiles(file -> new Target(file.location(), sequenceNumberOf(file), partitionOf(file, spec)))) {
+                    .bareFiles(file ->
+                            new Target(file.location(), sequenceNumberOf(file), OwnersPartition.of(file, spec)))) {
                 if (targets.put(resolve.apply(target.listed()), target) != null) {
                     throw new StoreException(
                             "expected a snapshot with delete files to list each file once; found %s again"
@@ -84,6 +84,27 @@ final class DeleteIndex implements ManifestCache.Sized {
             }
         }
         Listing.deleteManifests(io, AttachedSnapshot.at(snapshotId, pointer)).forEach(this::add);
+        if (equalityRows > 0) {
+            targets.values().stream().filter(this::isInDoubt).forEach(this::requireNoDoubtfulEquality);
+        }
+    }
+
+    private boolean isInDoubt(Target target) {
+        return !knowsAllPartitions || !target.partition().isKnown();
+    }
+
+    /** A position delete names its data files, so it does no harm in another partition. */
+    private void requireNoDoubtfulEquality(Target target) {
+        for (Delete delete : deletesOf(target)) {
+            if (!delete.keys().isEmpty()
+                    && !delete.partition().equals(OwnersPartition.NONE)
+                    && !(delete.partition().isKnown() && target.partition().isKnown())) {
+                throw new StoreException(
+                        ("expected to know whether the equality deletes in %s apply to %s; found that the manifests have lost a partition's"
+                                        + " value, since its column was dropped. Have the owner compact the table")
+                                .formatted(delete.file().location(), target.listed()));
+            }
+        }
     }
 
     Target targetAt(String path) {
@@ -92,10 +113,12 @@ final class DeleteIndex implements ManifestCache.Sized {
 
     List<Delete> deletesOf(Target target) {
         List<Delete> near = new ArrayList<>(byDataFile.getOrDefault(target.listed(), List.of()));
-        near.addAll(byPartition.getOrDefault(target.partition(), List.of()));
-        if (!target.partition().isEmpty()) {
-            near.addAll(byPartition.getOrDefault(List.of(), List.of()));
-        }
+        Stream<OwnersPartition> own = isInDoubt(target)
+                ? byPartition.keySet().stream().filter(target.partition()::mayBe)
+                : Stream.of(target.partition());
+        Stream.concat(own, Stream.of(OwnersPartition.NONE))
+                .distinct()
+                .forEach(partition -> near.addAll(byPartition.getOrDefault(partition, List.of())));
         // Rows of a delete's own commit can be named only by their positions.
         near.removeIf(delete -> sequenceNumberOf(delete.file())
                 < target.sequenceNumber() + (delete.keys().isEmpty() ? 0 : 1));
@@ -141,7 +164,7 @@ final class DeleteIndex implements ManifestCache.Sized {
         }
         Delete delete = new Delete(
                 file,
-                partitionOf(file, spec),
+                OwnersPartition.of(file, spec),
                 byEquality
                         ? keys.stream()
                                 .map(id -> keyOf(id, spec.schema(), file))
@@ -153,6 +176,7 @@ final class DeleteIndex implements ManifestCache.Sized {
                     .computeIfAbsent(file.referencedDataFile(), path -> new ArrayList<>())
                     .add(delete);
         } else {
+            knowsAllPartitions &= delete.partition().isKnown();
             byPartition
                     .computeIfAbsent(delete.partition(), partition -> new ArrayList<>())
                     .add(delete);
@@ -213,22 +237,5 @@ final class DeleteIndex implements ManifestCache.Sized {
 
     private static long sequenceNumberOf(ContentFile<?> file) {
         return Objects.requireNonNull(file.dataSequenceNumber(), file.location());
-    }
-
-    private static List<Object> partitionOf(ContentFile<?> file, PartitionSpec spec) {
-        if (spec.isUnpartitioned()) {
-            return List.of();
-        }
-        List<Object> values = new ArrayList<>(List.of(spec.specId()));
-        for (int i = 0; i < spec.fields().size(); i++) {
-            values.add(
-                    Optional.ofNullable(file.partition().get(i, Object.class)).map(DeleteIndex::widenedText));
-        }
-        return values;
-    }
-
-    /** It stays the same when the partition's field is widened, and Iceberg reuses the value itself. */
-    private static String widenedText(Object value) {
-        return Values.text(value instanceof Float narrow ? Double.valueOf(narrow.doubleValue()) : value);
     }
 }

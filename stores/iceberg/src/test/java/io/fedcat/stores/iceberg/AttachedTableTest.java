@@ -79,6 +79,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AttachedTableTest {
     private static final String FIELD_IDS = ", FIELD_IDS {region: 1, id: 2}";
 
+    private static final String POSITION_IDS = "file_path: 2147483546, pos: 2147483545";
     private static final Schema DOUBLES = new Schema(optional(1, "delta", Types.DoubleType.get()));
 
     private final Stores stores = new Stores();
@@ -528,10 +529,7 @@ class AttachedTableTest {
                 .addRows(later)
                 .addDeletes(
                         deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2).build())
-                .addDeletes(deletes(
-                                theirs,
-                                "'%s' file_path, 3::bigint pos".formatted(later.location()),
-                                "file_path: 2147483546, pos: 2147483545")
+                .addDeletes(deletes(theirs, "'%s' file_path, 3::bigint pos".formatted(later.location()), POSITION_IDS)
                         .ofPositionDeletes()
                         .build())
                 .commit();
@@ -555,6 +553,31 @@ class AttachedTableTest {
         assertThat(masksOf(first, snapshotOf(beforeDeletes))).isEqualTo("eu {}, us {}");
         assertThat(store(first).inspectLater(last, theirs.current().metadataFileLocation()))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteOutlivesTheColumnOfItsPartition(boolean byEquality) throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        DataFile eu = fourRows(theirs, "eu.parquet", "eu");
+        DataFile us = fourRows(theirs, "us.parquet", "us");
+        theirs.table().newAppend().appendFile(eu).appendFile(us).commit();
+        FileMetadata.Builder delete = byEquality
+                ? deletes(theirs, "1 id", "id: 2").ofEqualityDeletes(2)
+                : deletes(theirs, "'%s' file_path, 1::bigint pos".formatted(eu.location()), POSITION_IDS)
+                        .ofPositionDeletes();
+        theirs.table().newRowDelta().addDeletes(delete.build()).commit();
+        theirs.table().updateSpec().removeField("region").commit();
+        theirs.table().updateSchema().deleteColumn("region").commit();
+        assertThat(masksOf(attach(), snapshotOf(attach()))).isEqualTo("eu {1}, us {}");
+
+        theirs.table().newDelete().deleteFile(us.location()).commit();
+
+        if (byEquality) {
+            assertRefused(directory.toString(), "its column was dropped");
+        } else {
+            assertThat(masksOf(attach(), snapshotOf(attach()))).isEqualTo("eu {1}");
+        }
     }
 
     @Test
