@@ -75,7 +75,7 @@ public final class Statements {
     /** @param cuts gives the newest cuts, and may refuse some tables */
     public Statements(CutSource cuts, SqlEngine engine, Function<TableName, WorkerContext> contexts) {
         this.cuts = cuts;
-        this.engine = engine;
+        this.engine = engine.forAWriter();
         this.contexts = contexts;
     }
 

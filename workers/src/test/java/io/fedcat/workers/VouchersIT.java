@@ -15,9 +15,12 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.FalseIndex;
+import io.fedcat.stores.cache.FreshRows;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
@@ -27,6 +30,7 @@ import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.render.Renderer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +86,51 @@ class VouchersIT extends OnOneTable {
 
         assertThat(shipments.positionsIn(ROWS)).isEqualTo(300);
         assertPassedOver(LOG);
+    }
+
+    @Test
+    void aLateCorrectionTakesNoValueFromAnUnsignedFile() {
+        write(LOG, 300);
+        list(LOG, withOtherValues(cache(), LOG));
+
+        assertLateCorrectionIsExact();
+    }
+
+    @Test
+    void aLateCorrectionTakesNoBoundFromAnIndex() {
+        write(LOG, 300);
+        CachedFile file = cover().files().get(0);
+        ByteBuffer zero = ByteBuffer.allocate(Long.BYTES);
+        list(
+                LOG,
+                new CachedFile(
+                        file.path(), file.rows(), file.bytes(), Map.of(1, new CachedFile.FieldMetrics(0, zero, zero))));
+
+        assertLateCorrectionIsExact();
+    }
+
+    @Test
+    void aLateCorrectionReadsASignedFileInPlaceOfTheLog() throws IOException {
+        write(LOG, 300);
+        inANewProcess(context -> new Renderer(context, Duration.ZERO).drain());
+        Path away = Files.move(dir.resolve(LOG), dir.resolve("away"));
+
+        correctLate();
+
+        Files.move(away, dir.resolve(LOG));
+        shipments.assertExact();
+    }
+
+    private void assertLateCorrectionIsExact() {
+        correctLate();
+        shipments.assertExact();
+    }
+
+    private void correctLate() {
+        Correction heavier = Correction.update(Map.of("id", 7L), Map.of("weight", 99));
+        inANewProcess(context -> assertThat(new TableCorrector(context, null).apply(List.of(heavier)))
+                .isEmpty());
+        shipments.expectApplied(heavier);
     }
 
     @Test
@@ -182,18 +231,19 @@ class VouchersIT extends OnOneTable {
                 table.changedAt(),
                 Projection.all(table, table.source(FILES)),
                 List.of(),
-                shown(source),
-                range -> BatchReader.of(
-                        columns,
-                        RowReader.of(
-                                shipments
-                                        .stores()
-                                        .lanes(table, table.source(source))
-                                        .read(range, columns)
-                                        .toList()
-                                        .stream()
-                                        .map(row -> row.with(Arrays.asList(row.get(0), "false", 0)))
-                                        .toList())));
+                new FreshRows(
+                        shown(source),
+                        range ->
+                                BatchReader.of(
+                                        columns,
+                                        RowReader.of(shipments
+                                                .stores()
+                                                .lanes(table, table.source(source))
+                                                .read(range, columns)
+                                                .toList()
+                                                .stream()
+                                                .map(row -> row.with(Arrays.asList(row.get(0), "false", 0)))
+                                                .toList()))));
     }
 
     private void list(String source, CachedFile file) {

@@ -3,7 +3,6 @@ package io.fedcat.workers.correct;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Batch;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Looks for a batch's keys by reading them, where there is no index. Its cut must stay pinned meanwhile. */
 record KeyScan(Stores stores, Table table, Keys keys) {
@@ -30,21 +30,9 @@ record KeyScan(Stores stores, Table table, Keys keys) {
     /** Those of some of the table's own sources that may have any of the keys. */
     List<Split> splitsOf(Predicate<Source> wanted) {
         TableScan scan = TableScan.of(table).where(keys.filter());
-        List<Source> sources = table.sources().stream()
-                .filter(wanted)
-                .filter(source -> !source.showsAttachedTable())
-                .toList();
-        List<Split> splits = new ArrayList<>();
-        if (sources.stream().anyMatch(source -> source.kind() != SourceKind.FILES)) {
-            scan.laneSplitsThroughCache(stores).stream()
-                    .filter(split -> wanted.test(table.source(split.source())))
-                    .forEach(splits::add);
+        try (Stream<Split> splits = scan.splitsForAWriter(stores, wanted.and(source -> !source.showsAttachedTable()))) {
+            return splits.toList();
         }
-        sources.stream()
-                .filter(source -> source.kind() == SourceKind.FILES)
-                .flatMap(source -> scan.fileSplitsThroughCache(stores, source))
-                .forEach(splits::add);
-        return splits;
     }
 
     List<Hits> in(List<Split> splits) {

@@ -92,7 +92,7 @@ record LiveRows(Stores stores, TableScan scan) {
     }
 
     private List<Split> splits() {
-        try (Stream<Split> listed = scan.splitsThroughCache(stores)) {
+        try (Stream<Split> listed = scan.splitsForAWriter(stores, any -> true)) {
             return listed.toList();
         }
     }

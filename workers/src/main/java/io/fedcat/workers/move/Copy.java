@@ -102,9 +102,9 @@ final class Copy {
     /** The cached files that are to take the place of reading what was planned. */
     List<MovingFile> beginWith(CachedPlan plan) {
         turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
-        FormatLevel level = turn.level();
+
         return plan.files().stream()
-                .map(piece -> new MovingFile(stores, table, piece, level))
+                .map(piece -> new MovingFile(stores, table, piece))
                 .toList();
     }
 

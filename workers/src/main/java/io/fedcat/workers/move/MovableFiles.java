@@ -27,7 +27,7 @@ final class MovableFiles {
         this.route = route;
     }
 
-    /** The oldest first. Only the file store that the cache lies beside has the same field ids. */
+    /** The oldest first. Only the file store that the cache lies beside has the same field ids. Nobody signs a file below level 13. */
     List<Cover.Piece> in(Table table) {
         Source log = table.source(route.from());
         boolean intoRows = table.source(route.to()).kind() == SourceKind.ROWS;
@@ -35,7 +35,7 @@ final class MovableFiles {
                         .filter(home -> intoRows || home.name().equals(route.to()))
                         .isEmpty()
                 || !context.segmenting().handsOff(positions(log))
-                || !new TableClient(context).level().has(intoRows ? FormatLevel.LEVEL_13 : FormatLevel.LEVEL_12)) {
+                || !new TableClient(context).level().has(FormatLevel.LEVEL_13)) {
             return List.of();
         }
         List<Cover.Piece> pieces = context.stores().cache(table).movable(table, log);

@@ -4,6 +4,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.LogTail;
 import io.fedcat.stores.cache.DecodedRange;
 import io.fedcat.stores.cache.Futures;
+import io.fedcat.stores.cache.Omissions;
 import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.error.RecordFailure;
@@ -47,6 +48,8 @@ final class Decoding {
      */
     record Screen(SettingAside bad, Map<Integer, StoreException> stopped, Runnable onProgress) {}
 
+    private record Part(LaneRange range, List<Batch> batches) {}
+
     private Decoding(Function<LaneRange, BatchReader> read, long mostBytes, @Nullable Screen screen) {
         this.screen = screen;
         this.read = read;
@@ -59,25 +62,31 @@ final class Decoding {
     }
 
     static List<DecodedRange> of(LogTail tail, Projection columns, long mostBytes, @Nullable Screen screen) {
-        Decoding decoding =
-                new Decoding(tail.reader(screen == null ? columns : columns.asking(screen.bad())), mostBytes, screen);
+        Omissions.Watch watch = new Omissions.Watch();
+        Decoding decoding = new Decoding(
+                tail.reader(watch.over(screen == null ? columns : columns.asking(screen.bad()))), mostBytes, screen);
         List<List<LaneRange>> tasks =
                 Slices.of(tail.grown(), LaneRange::length, 1 + VALUES_PER_TASK / Math.max(1, columns.size()));
-        List<CompletableFuture<List<DecodedRange>>> started = tasks.stream()
+        List<CompletableFuture<List<Part>>> started = tasks.stream()
                 .map(ranges -> CompletableFuture.supplyAsync(
                         () -> ranges.stream()
                                 .flatMap(range -> decoding.decode(range).stream())
                                 .toList(),
                         tasks.size() > 1 ? DECODERS : Runnable::run))
                 .toList();
-        return started.stream().flatMap(task -> Futures.await(task).stream()).toList();
+        List<Part> parts =
+                started.stream().flatMap(task -> Futures.await(task).stream()).toList();
+        Omissions omissions = watch.seen();
+        return parts.stream()
+                .map(part -> new DecodedRange(part.range, part.batches, omissions.within(List.of(part.range))))
+                .toList();
     }
 
     private boolean isSpent() {
         return bytesLeft.get() <= 0 || System.nanoTime() - beganAtNanos > PATIENCE.toNanos();
     }
 
-    private Optional<DecodedRange> decode(LaneRange range) {
+    private Optional<Part> decode(LaneRange range) {
         if (range.length() == 0 || (screen == null && isSpent())) {
             return Optional.empty();
         }
@@ -109,6 +118,6 @@ final class Decoding {
             }
             end = failure.position();
         }
-        return end > range.from() ? Optional.of(new DecodedRange(range.upTo(end), batches)) : Optional.empty();
+        return end > range.from() ? Optional.of(new Part(range.upTo(end), batches)) : Optional.empty();
     }
 }

@@ -4,6 +4,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.LogTail;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.cache.DecodedRange;
+import io.fedcat.stores.cache.Omissions;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.BatchReader;
@@ -66,13 +67,15 @@ final class NewChanges {
                         part.batches().stream()
                                 .map(format::rowsOf)
                                 .filter(batch -> batch.size() > 0)
-                                .toList()))
+                                .toList(),
+                        part.omissions()))
                 .toList();
         return new NewRecords(tail.identity(), List.copyOf(grown), rows, tail.left(), List.of());
     }
 
     private DecodedRange inHeap(LaneRange range) {
-        return decoded.getOrDefault(range.lane(), new DecodedRange(range.upTo(range.from()), List.of()));
+        return decoded.getOrDefault(
+                range.lane(), new DecodedRange(range.upTo(range.from()), List.of(), Omissions.NONE));
     }
 
     private BatchReader rest(LaneRange range) {

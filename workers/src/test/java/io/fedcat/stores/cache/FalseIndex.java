@@ -1,6 +1,7 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Map;
@@ -21,5 +22,12 @@ public final class FalseIndex {
                         .toList(),
                 Index.NONE,
                 () -> false);
+    }
+
+    /** Writes the newest index again, as a writer does that keeps no omissions. */
+    public static void withoutItsEnd(CacheDirectory cache, Table table) {
+        ByteWriter out = new ByteWriter().number(1);
+        CacheCodec.writeChunks(out, Index.newest(cache, Index.NONE).chunks());
+        cache.writeIndex(table.changedAt() + 1, CacheCodec.sealed(out));
     }
 }

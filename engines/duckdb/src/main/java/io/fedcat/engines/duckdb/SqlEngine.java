@@ -29,6 +29,7 @@ public final class SqlEngine {
     private final Stores stores;
     private final SqlOptions options;
     private final @Nullable Sandbox sandbox;
+    private final boolean forAWriter;
 
     public SqlEngine(Stores stores) {
         this(stores, SqlOptions.forThisMachine());
@@ -40,9 +41,19 @@ public final class SqlEngine {
 
     /** @param sandbox null if queries may do all that this process may, such as reading its files */
     public SqlEngine(Stores stores, SqlOptions options, @Nullable Sandbox sandbox) {
+        this(stores, options, sandbox, false);
+    }
+
+    private SqlEngine(Stores stores, SqlOptions options, @Nullable Sandbox sandbox, boolean forAWriter) {
         this.stores = stores;
         this.options = options;
         this.sandbox = sandbox;
+        this.forAWriter = forAWriter;
+    }
+
+    /** The same engine for a caller that changes a table by what it reads. See {@link io.fedcat.stores.cache.SignedFiles}. */
+    public SqlEngine forAWriter() {
+        return new SqlEngine(stores, options, sandbox, true);
     }
 
     /**
@@ -252,8 +263,9 @@ public final class SqlEngine {
     private record Defined(List<TableView> views, boolean binds) {}
 
     private Defined define(Database database, ParsedQuery query, List<Table> tables, Phases phases, EarlyStop bet) {
-        List<Supplier<Cover>> covers =
-                tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
+        List<Supplier<Cover>> covers = tables.stream()
+                .map(table -> ReadAhead.cover(stores, table, forAWriter))
+                .toList();
         createSchemas(database, query);
         TrialPlan trial = TrialPlan.of(database, query, tables);
         phases.end("plan");

@@ -29,6 +29,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.FreshRows;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
@@ -362,8 +363,7 @@ class CacheIT {
                                 cut.changedAt(),
                                 Projection.all(cut, cut.source(FILES)),
                                 List.of(new CacheDirectory.Selection(piece.file(), piece.ranges())),
-                                List.of(LaneRange.of(0, 100, 101)),
-                                range -> BatchReader.empty()))
+                                new FreshRows(List.of(LaneRange.of(0, 100, 101)), range -> BatchReader.empty())))
                 .isInstanceOf(DamagedCacheException.class);
     }
 
@@ -504,8 +504,7 @@ class CacheIT {
                         cut.changedAt(),
                         Projection.all(cut, cut.source(FILES)),
                         damagedAfterTheFirstLane,
-                        List.of(),
-                        range -> BatchReader.empty()))
+                        new FreshRows(List.of(), range -> BatchReader.empty())))
                 .isInstanceOf(DamagedCacheException.class);
     }
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,10 +106,19 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The same rows as {@link #splits(Stores)} has, but from the table's cache as far as that has them. Close the stream. */
     public Stream<Split> splitsThroughCache(Stores stores) {
+        return splitsThroughCache(stores, stores.cache(table).available(table), any -> true);
+    }
+
+    /** The same for some sources, and for a caller that changes a table by what it reads. See {@link io.fedcat.stores.cache.SignedFiles}. */
+    public Stream<Split> splitsForAWriter(Stores stores, Predicate<Source> wanted) {
+        return splitsThroughCache(stores, stores.cache(table).signed().available(table, wanted), wanted);
+    }
+
+    private Stream<Split> splitsThroughCache(Stores stores, Cover cover, Predicate<Source> wanted) {
         return table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.FILES)
+                .filter(source -> source.kind() == SourceKind.FILES && wanted.test(source))
                 .map(source -> fileSplitsThroughCache(stores, source))
-                .reduce(laneSplitsThroughCache(stores).stream(), Stream::concat);
+                .reduce(laneSplitsThroughCache(stores, cover).stream(), Stream::concat);
     }
 
     /** The splits of one file store, from the manifests that this process has decoded already as far as possible. Close the stream. */
@@ -132,7 +142,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             for (Cover.Piece piece : cover.pieces()) {
                 DataFile file = cache.describe(piece.file(), filtered);
                 if (file.rows() > 0 && filter.mayMatch(file)) {
-                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole(), piece.sieve()));
+                    splits.add(new Split.OfCache(
+                            piece.source(), file, piece.ranges(), piece.whole(), piece.sieve(), piece.signed()));
                 }
             }
         }
@@ -158,7 +169,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
      */
     public Optional<Split.OfFile> fileToMask(Split split) {
         if (split instanceof Split.OfCache cached) {
-            return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
+            return cached.signed()
+                    ? Optional.empty()
+                    : Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
         }
         return split instanceof Split.OfFile file ? Optional.of(file) : Optional.empty();
     }
@@ -323,10 +336,13 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     }
 
     private BatchReader openCached(Stores stores, Split.OfCache split) {
-        return stores.files(table, cacheHome())
-                .cache()
-                .read(split.file(), split.ranges(), split.sieve(), Projection.of(table, cacheHome(), columns))
-                .ahead(1, any -> {});
+        Projection wanted = Projection.of(table, cacheHome(), columns);
+        BatchReader rows = split.signed()
+                ? stores.cache(table)
+                        .signed()
+                        .read(table, table.source(split.source()), split.file(), split.ranges(), wanted)
+                : stores.files(table, cacheHome()).cache().read(split.file(), split.ranges(), split.sieve(), wanted);
+        return rows.ahead(1, any -> {});
     }
 
     private Source cacheHome() {

@@ -60,6 +60,7 @@ public final class Wire {
             write(out.number(SplitKind.CACHE.ordinal()), cached.file());
             out.list(cached.ranges(), Wire::write).flag(cached.whole());
             cached.sieve().write(out);
+            out.flag(cached.signed());
         } else if (split instanceof Split.OfLanes lanes) {
             out.number(SplitKind.LANES.ordinal()).list(lanes.ranges(), Wire::write);
         } else {
@@ -73,7 +74,8 @@ public final class Wire {
         String source = in.text();
         return switch (in.oneOf(List.of(SplitKind.values()))) {
             case FILE -> new Split.OfFile(source, readFile(in));
-            case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag(), Sieve.read(in));
+            case CACHE ->
+                new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag(), Sieve.read(in), in.flag());
             case LANES -> new Split.OfLanes(source, in.list(Wire::readRange));
             case LANE -> new Split.OfLane(source, readRange(in));
         };

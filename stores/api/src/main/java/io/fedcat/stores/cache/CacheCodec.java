@@ -59,30 +59,42 @@ final class CacheCodec {
         return !chunks.stream().allMatch(chunk -> chunk.sieve().isAll());
     }
 
-    /** Adds the sieves to the end of a list of these chunks, if they have any. */
-    static void writeSieves(ByteWriter out, List<Chunk> chunks) {
-        if (haveSieves(chunks)) {
-            out.list(
-                    chunks.stream().filter(chunk -> !chunk.sieve().isAll()).toList(),
-                    (same, chunk) -> chunk.sieve().write(out.text(chunk.file().name())));
-        }
+    /** Ends a list of these chunks with their sieves and their omissions. */
+    static void writeEnd(ByteWriter out, List<Chunk> chunks) {
+        out.list(
+                chunks.stream().filter(chunk -> !chunk.sieve().isAll()).toList(),
+                (same, chunk) -> chunk.sieve().write(out.text(chunk.file().name())));
+        out.list(
+                chunks.stream()
+                        .map(Chunk::file)
+                        .filter(file -> !file.omissions().equals(Omissions.NONE))
+                        .toList(),
+                (same, file) -> file.omissions().write(out.text(file.name())));
     }
 
-    /** Gives each chunk the sieve that the end of its list has for it. */
-    static List<Chunk> readSieves(ByteReader in, List<Chunk> chunks) {
-        Map<String, Sieve> sieves = new HashMap<>();
-        if (in.remaining() > 0) {
-            in.list(same -> Map.entry(in.text(), Sieve.read(in)))
-                    .forEach(file -> sieves.put(file.getKey(), file.getValue()));
-        }
+    /** Gives each chunk what the end of its list has for it. A list that ends before the omissions says nothing of them. */
+    static List<Chunk> readEnd(ByteReader in, List<Chunk> chunks) {
+        Map<String, Sieve> sieves = readByFile(in, Sieve::read);
+        Omissions unlisted = in.remaining() > 0 ? Omissions.NONE : Omissions.UNKNOWN;
+        Map<String, Omissions> omissions = readByFile(in, Omissions::read);
         return chunks.stream()
                 .map(chunk -> new Chunk(
-                        chunk.file(),
-                        chunk.schema(),
-                        chunk.ranges(),
-                        chunk.positions(),
-                        sieves.getOrDefault(chunk.file().name(), Sieve.ALL)))
+                                chunk.file(),
+                                chunk.schema(),
+                                chunk.ranges(),
+                                chunk.positions(),
+                                sieves.getOrDefault(chunk.file().name(), Sieve.ALL))
+                        .omitting(omissions.getOrDefault(chunk.file().name(), unlisted)))
                 .toList();
+    }
+
+    private static <T> Map<String, T> readByFile(ByteReader in, Function<ByteReader, T> value) {
+        Map<String, T> values = new HashMap<>();
+        if (in.remaining() > 0) {
+            in.list(same -> Map.entry(in.text(), value.apply(in)))
+                    .forEach(file -> values.put(file.getKey(), file.getValue()));
+        }
+        return values;
     }
 
     static void writeSchema(ByteWriter out, ChunkSchema schema) {

@@ -8,8 +8,9 @@ import io.fedcat.stores.row.Projection;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The place beside a file store in which a table's cached files and their indexes are kept. Every file has a new name that
@@ -27,23 +28,12 @@ public interface CacheDirectory {
      * Writes one durable file. Rows that are copied from other cached files do not pass through Java.
      *
      * @param columns all of the table's columns, in the file store
-     * @param fresh ranges to take from {@code read}, whose rows have those columns
      * @throws DamagedCacheException if a file in {@code copied} is gone or damaged
      */
-    CachedFile write(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read);
+    CachedFile write(long version, Projection columns, List<Selection> copied, FreshRows fresh);
 
-    /** The same as {@link #write} for a caller who is waiting. The file is larger, and {@code read} may be asked twice for a range. */
-    CachedFile writeQuickly(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read);
+    /** The same as {@link #write} for a caller who is waiting. The file is larger. */
+    CachedFile writeQuickly(long version, Projection columns, List<Selection> copied, FreshRows fresh);
 
     /** As {@link #write}, for rows that are in the heap. {@code onEncoded} runs when nothing is left but to wait for the store. */
     CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded);
@@ -65,6 +55,19 @@ public interface CacheDirectory {
 
     /** Checks these columns of a file, and then streams its rows within the ranges that pass the sieve, each with its position in its lane. */
     BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns);
+
+    /** A file as its signed footer describes it. */
+    record Signed(CachedFile file, Voucher voucher) {}
+
+    /** It is empty unless a worker has signed the file. */
+    Optional<Signed> signed(DataFile file, Projection allColumns);
+
+    /**
+     * Streams a file's rows within the ranges, and uses no byte that a worker has not signed.
+     *
+     * @throws io.fedcat.stores.error.StoreException at once, unless its voucher passes the test
+     */
+    BatchReader readSigned(DataFile file, List<LaneRange> ranges, Projection columns, Predicate<Voucher> test);
 
     /** Whether its name says that its rows are in the order of their lanes and positions. */
     boolean isSorted(DataFile file);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes the exact length
  * @param metrics by field id. A field that has no entry may hold any value.
  */
-public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics) {
+public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics, Omissions omissions) {
     /** The bounds are in Iceberg's binary form for single values, and are null if they are unknown. */
     public record FieldMetrics(
             long nulls,
@@ -23,6 +23,15 @@ public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldM
 
     public CachedFile {
         metrics = Map.copyOf(metrics);
+    }
+
+    /** A file that omits no record. */
+    public CachedFile(String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics) {
+        this(path, rows, bytes, metrics, Omissions.NONE);
+    }
+
+    public CachedFile omitting(Omissions records) {
+        return new CachedFile(path, rows, bytes, metrics, records);
     }
 
     /** As a file store would list it, without the ranges of its columns. */

@@ -24,6 +24,10 @@ record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges, long p
         this(file, schema, ranges, LaneRanges.positions(ranges), sieve);
     }
 
+    Chunk omitting(Omissions records) {
+        return new Chunk(file.omitting(records.given(file.rows(), positions)), schema, ranges, positions, sieve);
+    }
+
     long positionsPerLane() {
         return positions() / Math.max(1, lanes().count());
     }

@@ -3,8 +3,10 @@ package io.fedcat.stores.cache;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Sha256;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ import java.util.stream.Collectors;
 /**
  * The store that a chunk's rows came from, and the columns and mappings under which they were read.
  *
- * @param store the source's location and identity
+ * @param store the source's location and identity, and the envelope of a log's records
  * @param columns by column id
  */
 record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapped> columns) {
@@ -65,7 +67,10 @@ record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapp
                             field.since(),
                             fileFields.next().name()));
         }
-        String store = source.location() + "\n" + source.lanes().identity();
+        String store = source.location() + "\n" + source.lanes().identity()
+                + (source.kind() == SourceKind.LOG && table.schema().recordFormat() == Upsert.Format.DEBEZIUM
+                        ? "\ndebezium"
+                        : "");
         return new ChunkSchema(source.name(), store, table.schema().id(), columns);
     }
 

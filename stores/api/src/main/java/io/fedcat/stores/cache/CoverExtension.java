@@ -72,6 +72,7 @@ public final class CoverExtension {
                     .filter(piece -> piece.source().equals(source.name()))
                     .toList();
             if (source.kind() == SourceKind.LOG) {
+                requireNoRevival(source, before);
                 kept.addAll(movesIntoRows(later, source) ? stillShown(source, before) : before);
                 addRecords(source, kept, written);
             } else {
@@ -86,6 +87,15 @@ public final class CoverExtension {
     /** Whether an extension drops the rows that have left this source, because its policy moves them into a row store. */
     public static boolean movesIntoRows(Table table, Source source) {
         return source.move() != null && table.source(source.move().to()).kind() == SourceKind.ROWS;
+    }
+
+    private void requireNoRevival(Source log, List<Cover.Piece> pieces) {
+        if (earlier.edits().resetAt() != later.edits().resetAt()
+                && !pieces.stream()
+                        .allMatch(piece -> piece.file().omissions().areDeadIn(stores, later, log, piece.ranges()))) {
+            throw new StoreException(
+                    "expected the records that cached files of '%s' omit to be dead".formatted(log.name()));
+        }
     }
 
     private static List<Cover.Piece> stillShown(Source log, List<Cover.Piece> pieces) {
@@ -238,8 +248,7 @@ public final class CoverExtension {
                 later.changedAt(),
                 Projection.all(later, TableCache.requireHome(later)),
                 copied,
-                fresh,
-                stores.lanes(later, source).prefetch(fresh, Projection.all(later, source)));
+                new FreshRows(fresh, stores.lanes(later, source).prefetch(fresh, Projection.all(later, source))));
         return new Cover.Piece(source.name(), file, all, true, Sieve.ALL);
     }
 

@@ -6,10 +6,14 @@ import io.fedcat.stores.row.BatchReader;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** All the rows of a range of a log, in the heap, with all of the table's columns. */
-public record DecodedRange(LaneRange range, List<Batch> batches) {
+/** The rows of a range of a log, in the heap, with all of the table's columns. */
+public record DecodedRange(LaneRange range, List<Batch> batches, Omissions omissions) {
     public DecodedRange {
         batches = List.copyOf(batches);
+    }
+
+    public FreshRows asFresh() {
+        return new FreshRows(List.of(range), same -> reader(), () -> omissions);
     }
 
     public BatchReader reader() {

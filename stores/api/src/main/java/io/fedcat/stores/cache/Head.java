@@ -37,6 +37,7 @@ final class Head {
                 reached[range.lane()] = range.to();
             });
         });
+        CacheCodec.writeEnd(out, segments);
         directory.writeHead(name, CacheCodec.sealed(out));
     }
 
@@ -47,10 +48,12 @@ final class Head {
                 .map(in -> {
                     long[] reached = new long[in.upTo(Limits.LANES_PER_SOURCE)];
                     List<ChunkSchema> schemas = in.list(CacheCodec::readSchema);
-                    return in.list(same -> new Chunk(
-                            CacheCodec.readFile(in, directory),
-                            in.oneOf(schemas),
-                            in.list(again -> readRange(in, reached))));
+                    return CacheCodec.readEnd(
+                            in,
+                            in.list(same -> new Chunk(
+                                    CacheCodec.readFile(in, directory),
+                                    in.oneOf(schemas),
+                                    in.list(again -> readRange(in, reached)))));
                 });
     }
 

@@ -51,7 +51,7 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
     static Optional<Index> read(CacheDirectory directory, String name, Index known) {
         byte[] bytes = directory.readIndex(name);
         return CacheCodec.opened(bytes, FORMAT, FORMAT + WITH_SIEVES)
-                .map(in -> new Index(name, CacheCodec.readSieves(in, CacheCodec.readChunks(in, directory)), List.of()))
+                .map(in -> new Index(name, CacheCodec.readEnd(in, CacheCodec.readChunks(in, directory)), List.of()))
                 .or(() -> CacheCodec.opened(bytes, WITH_PAGES, WITH_PAGES + WITH_SIEVES)
                         .map(in -> readWithPages(in, directory, name, known)));
     }
@@ -63,7 +63,7 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
         if (chunks.size() < 2 * IndexPage.CHUNKS || (earlier.pages.isEmpty() && !mayPage.getAsBoolean())) {
             ByteWriter out = new ByteWriter().number(FORMAT + sieves);
             CacheCodec.writeChunks(out, chunks);
-            CacheCodec.writeSieves(out, chunks);
+            CacheCodec.writeEnd(out, chunks);
             return new Index(directory.writeIndex(version, CacheCodec.sealed(out)), chunks, List.of());
         }
         LaneRevisions revisions = LaneRevisions.of(chunks);
@@ -95,7 +95,7 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
         revisions.write(out);
         out.list(pages, (same, page) -> same.text(page.name()));
         alive.forEach(bits -> out.bytes(bits.toByteArray()));
-        CacheCodec.writeSieves(out, chunks);
+        CacheCodec.writeEnd(out, chunks);
         return new Index(directory.writeIndex(version, CacheCodec.sealed(out)), chunks, pages);
     }
 
@@ -119,6 +119,6 @@ record Index(String name, List<Chunk> chunks, List<IndexPage> pages) {
                     .filter(i -> i < page.chunks().size())
                     .forEach(i -> chunks.add(revisions.givenTo(page.chunks().get(i))));
         }
-        return new Index(name, CacheCodec.readSieves(in, chunks), pages);
+        return new Index(name, CacheCodec.readEnd(in, chunks), pages);
     }
 }

@@ -5,7 +5,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -155,10 +154,10 @@ final class Rendering {
                             .toList();
                     return Optional.of(new Written(job, directory.merge(table.changedAt(), columns, whole)));
                 }
-                Function<LaneRange, BatchReader> read = reader(stores, table, source, job.fresh());
+                FreshRows fresh = reader(stores, table, source, job.fresh());
                 CachedFile file = purpose == Purpose.RENDERER
-                        ? directory.write(table.changedAt(), columns, job.copied(), job.fresh(), read)
-                        : directory.writeQuickly(table.changedAt(), columns, job.copied(), job.fresh(), read);
+                        ? directory.write(table.changedAt(), columns, job.copied(), fresh)
+                        : directory.writeQuickly(table.changedAt(), columns, job.copied(), fresh);
                 return Optional.of(new Written(job, file));
             } catch (DamagedCacheException e) {
                 damaged.add(e.fileName());
@@ -176,11 +175,13 @@ final class Rendering {
     }
 
     /** The store may fetch short ranges together, within a limit in bytes. All else is streamed when its turn comes. */
-    static Function<LaneRange, BatchReader> reader(Stores stores, Table table, Source source, List<LaneRange> ranges) {
+    static FreshRows reader(Stores stores, Table table, Source source, List<LaneRange> ranges) {
         Projection columns = stores.deadRows().pastDeadMisfits(table, Projection.all(table, source));
         List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .toList();
-        return stores.lanes(table, source).prefetch(brief, columns);
+        Omissions.Watch omissions = new Omissions.Watch();
+        return new FreshRows(
+                ranges, stores.lanes(table, source).prefetch(brief, omissions.over(columns)), omissions::seen);
     }
 }

@@ -36,7 +36,7 @@ record RevisionHead(Map<Integer, Step> steps, List<Chunk> segments) {
                 .filter(in -> in.text().equals(name))
                 .map(in -> new RevisionHead(
                         CacheCodec.readMap(in, same -> new Step(in.number(), in.list(ByteReader::number))),
-                        CacheCodec.readSieves(in, CacheCodec.readChunks(in, directory))))
+                        CacheCodec.readEnd(in, CacheCodec.readChunks(in, directory))))
                 .orElse(NONE);
     }
 
@@ -50,7 +50,7 @@ record RevisionHead(Map<Integer, Step> steps, List<Chunk> segments) {
                         .number(lane.getValue().base)
                         .list(lane.getValue().corrected, ByteWriter::number));
         CacheCodec.writeChunks(out, segments);
-        CacheCodec.writeSieves(out, segments);
+        CacheCodec.writeEnd(out, segments);
         directory.writeHead(name, CacheCodec.sealed(out));
     }
 }

@@ -108,7 +108,8 @@ final class RevisionWriter {
     private Chunk writePatch(Positions corrected) {
         List<LaneRange> ranges =
                 corrected.hull(lane -> 0).stream().map(this::afterCommit).toList();
-        CachedFile file = directory.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges));
+        CachedFile file =
+                directory.write(table.changedAt(), columns, List.of(), new FreshRows(ranges, stagedWithin(ranges)));
         return new Chunk(file, schema, ranges, new Sieve(Sieve.Kind.PATCH, corrected));
     }
 
@@ -117,8 +118,7 @@ final class RevisionWriter {
                 table.changedAt(),
                 columns,
                 List.of(new CacheDirectory.Selection(use.chunk().file(), use.ranges(), Sieve.withHoles(corrected))),
-                lanes.values().stream().map(StagedRows::added).toList(),
-                stagedWithin(use.ranges()));
+                new FreshRows(lanes.values().stream().map(StagedRows::added).toList(), stagedWithin(use.ranges())));
         return new Chunk(
                 file, schema, use.ranges().stream().map(this::afterCommit).toList());
     }
@@ -127,13 +127,15 @@ final class RevisionWriter {
     private Chunk writeAdded(List<LaneRange> ranges) {
         CacheDirectory files = hasLevel13() ? directory.vouching(schema.identity(), source.kind()) : directory;
         return new Chunk(
-                files.write(table.changedAt(), columns, List.of(), ranges, stagedWithin(ranges)), schema, ranges);
+                files.write(table.changedAt(), columns, List.of(), new FreshRows(ranges, stagedWithin(ranges))),
+                schema,
+                ranges);
     }
 
     private Function<LaneRange, BatchReader> stagedWithin(List<LaneRange> ranges) {
         LaneRanges wanted = new LaneRanges(ranges);
         return lane -> new DecodedRange(
-                        lane, Objects.requireNonNull(lanes.get(lane.lane())).within(wanted))
+                        lane, Objects.requireNonNull(lanes.get(lane.lane())).within(wanted), Omissions.NONE)
                 .reader();
     }
 

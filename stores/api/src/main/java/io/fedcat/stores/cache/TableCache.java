@@ -57,6 +57,7 @@ public final class TableCache {
 
     private final Stores stores;
     private final WholeFiles wholeFiles;
+    private final SignedFiles signedFiles;
     private final CacheRequests requests = new CacheRequests(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
     private final FoundChunks found = new FoundChunks(UPKEEP);
@@ -71,6 +72,7 @@ public final class TableCache {
     /** @param nanoClock tells how long a rendering took */
     public TableCache(Stores stores, LongSupplier nanoClock) {
         this.stores = stores;
+        this.signedFiles = new SignedFiles(this, stores);
         this.wholeFiles = new WholeFiles(this, stores, nanoClock);
     }
 
@@ -100,6 +102,10 @@ public final class TableCache {
             }
         }
         return SourceCover.join(laneSources(table).map(SourceCover::none).toList());
+    }
+
+    public SignedFiles signed() {
+        return signedFiles;
     }
 
     /** Begins the requests that covering a cut will need, for a caller who is still busy with an earlier one. */
@@ -324,6 +330,10 @@ public final class TableCache {
                 .toList();
         List<SourceCover.Use> usable = SourceCover.sameSchema(table, rows, requireHome(table), all);
         return new Differences(this, table, rows, usable).patchesAmong(usable);
+    }
+
+    Stores stores() {
+        return stores;
     }
 
     private KnownChunks known(Table table) {

@@ -3,6 +3,11 @@ package io.fedcat.stores.cache;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.EachLane;
+import io.fedcat.stores.Stores;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,13 +16,13 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a worker has signed in a cached file: that it has exactly the rows of these positions. Indexes and heads say the same, but whoever
+ * What a worker has signed in a cached file: that it has exactly the rows of these positions, less its omissions. Indexes and heads say the same, but whoever
  * may write to the cache can forge those, so a hand-off goes by this. See journal/decisions/vouchers.md.
  *
  * @param schema the store and the columns, as {@link ChunkSchema#identity} gives them
  * @param ranges in a row store, each with the revision at which its rows were read or added
  */
-public record Voucher(String schema, List<LaneRange> ranges) {
+public record Voucher(String schema, List<LaneRange> ranges, Omissions omissions) {
     /** Besides one for each lane. A file with more was made of tiny writes, and a store that is so quiet can be read again. */
     private static final int MOST_RANGES = 8192;
 
@@ -41,9 +46,13 @@ public record Voucher(String schema, List<LaneRange> ranges) {
         ranges = List.copyOf(joined);
     }
 
-    public static Voucher decode(byte[] bytes) {
+    /** @param rows how many the signed file has */
+    public static Voucher decode(byte[] bytes, long rows) {
         ByteReader in = new ByteReader(bytes);
-        return new Voucher(in.text(), in.list(CacheCodec::readRange));
+        String schema = in.text();
+        List<LaneRange> ranges = in.list(CacheCodec::readRange);
+        Omissions omissions = in.remaining() > 0 ? Omissions.read(in) : Omissions.UNKNOWN;
+        return new Voucher(schema, ranges, omissions.given(rows, LaneRanges.positions(ranges)));
     }
 
     /** It is empty if the voucher is not worth its length. */
@@ -55,9 +64,8 @@ public record Voucher(String schema, List<LaneRange> ranges) {
                                         .distinct()
                                         .count()
                 ? Optional.empty()
-                : Optional.of(new ByteWriter()
-                        .text(schema)
-                        .list(ranges, CacheCodec::writeRange)
+                : Optional.of(omissions
+                        .write(new ByteWriter().text(schema).list(ranges, CacheCodec::writeRange))
                         .toArray());
     }
 
@@ -74,13 +82,20 @@ public record Voucher(String schema, List<LaneRange> ranges) {
                 : Optional.empty();
     }
 
-    boolean isOfExactly(List<LaneRange> positions) {
-        return LaneRanges.positions(ranges) == LaneRanges.positions(positions)
-                && at(positions).isPresent();
+    /** Whether the file has each row that a cut shows in these ranges, and none that a write has outdated. */
+    boolean bearsOut(Stores stores, Table table, Source source, List<LaneRange> wanted) {
+        return schema.equals(ChunkSchema.of(table, source, TableCache.requireHome(table))
+                        .identity())
+                && at(wanted).isPresent()
+                && omissions.areDeadIn(stores, table, source, wanted)
+                && (source.kind() == SourceKind.LOG
+                        || EachLane.map(wanted, stores.rows(table, source)::writesIn).stream()
+                                .flatMap(List::stream)
+                                .allMatch(this::includes));
     }
 
     /** @param write as {@link io.fedcat.stores.RowStore#writesIn} gives them */
-    boolean includes(LaneRange write) {
+    private boolean includes(LaneRange write) {
         return ranges.stream()
                 .filter(range -> range.lane() == write.lane() && range.from() < write.to() && write.from() < range.to())
                 .allMatch(range -> range.revision() >= write.revision());

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -194,6 +195,28 @@ public final class DeadSet {
         NavigableMap<Block, RoaringBitmap> some = new TreeMap<>(blocks);
         some.keySet().removeIf(block -> !lanes.test(block.lane()));
         return new DeadSet(some);
+    }
+
+    /** Those of any source that lie in these ranges. */
+    public DeadSet within(List<LaneRange> ranges) {
+        Builder all = new Builder();
+        blocks.keySet().stream()
+                .map(Block::source)
+                .distinct()
+                .forEach(source -> ranges.stream()
+                        .filter(range -> countIn(source, range) > 0)
+                        .forEach(range -> all.add(source, range)));
+        return minus(minus(all.build()));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return object == this || (object instanceof DeadSet other && size == other.size && blocks.equals(other.blocks));
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(size);
     }
 
     public long heapBytes() {

@@ -5,6 +5,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.FreshRows;
+import io.fedcat.stores.cache.Omissions;
 import io.fedcat.stores.cache.Voucher;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
@@ -17,6 +19,7 @@ import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.iceberg.io.FileIO;
 
 /** A cached file on its way to the store. It keeps track of whether all of its rows can be vouched for. */
@@ -30,6 +33,9 @@ final class CachedDraft implements AutoCloseable {
     private final List<LaneRange> vouched = new ArrayList<>();
     private Optional<Vouching> vouching;
 
+    /** By the vouchers of the files that were copied, or else by their indexes. */
+    private Omissions omissions = Omissions.NONE;
+
     /** @param prefix of the file's name */
     CachedDraft(FileIO io, Projection columns, String path, String prefix, Optional<Vouching> wanted) {
         this.io = io;
@@ -41,17 +47,23 @@ final class CachedDraft implements AutoCloseable {
                 () -> vouching.flatMap(still -> voucher(still).encode())));
     }
 
-    /** Gives the draft to which the caller adds the rows that it has from these ranges' own store. */
-    Draft forFresh(List<LaneRange> ranges) {
-        vouched.addAll(ranges);
-        return draft;
+    /** @param add gives the draft those rows */
+    void addFresh(FreshRows rows, Consumer<Draft> add) {
+        add.accept(draft);
+        vouched.addAll(rows.ranges());
+        omissions = omissions.plus(rows.omissions().get());
     }
 
     /** @throws DamagedCacheException if the file is gone or damaged */
     void add(CacheDirectory.Selection selection) {
         try {
             Optional<SignedFile> signed = selection.sieve().isAll() ? open(selection.file()) : Optional.empty();
-            note(signed.flatMap(file -> Voucher.decode(file.statement()).at(selection.ranges())));
+            Optional<Voucher> voucher = voucherOf(selection.file(), signed);
+            note(
+                    voucher.flatMap(found -> found.at(selection.ranges())),
+                    voucher.map(Voucher::omissions)
+                            .orElse(selection.file().omissions())
+                            .within(selection.ranges()));
             try (BatchReader rows = CachedRows.within(
                     signed.map(SignedFile::rows)
                             .orElseGet(() ->
@@ -70,7 +82,8 @@ final class CachedDraft implements AutoCloseable {
     void addWhole(CachedFile file) {
         CachedRows.copying(io, file, fields, () -> {
             Optional<SignedFile> signed = open(file);
-            note(signed.map(found -> Voucher.decode(found.statement()).ranges()));
+            Optional<Voucher> voucher = voucherOf(file, signed);
+            note(voucher.map(Voucher::ranges), voucher.map(Voucher::omissions).orElse(file.omissions()));
             if (signed.isEmpty()) {
                 draft.addFile(io, file.listed());
                 return;
@@ -79,6 +92,15 @@ final class CachedDraft implements AutoCloseable {
                 rows.addTo(draft);
             }
         });
+    }
+
+    Omissions omissions() {
+        return omissions;
+    }
+
+    /** Leaves nothing for {@link #save} but to wait for the store. */
+    void finish() {
+        draft.finish();
     }
 
     org.apache.iceberg.DataFile save() {
@@ -96,10 +118,15 @@ final class CachedDraft implements AutoCloseable {
                 file.listed(),
                 fields,
                 own.signers,
-                statement -> Voucher.decode(statement).schema().equals(own.schema)));
+                statement -> Voucher.decode(statement, file.rows()).schema().equals(own.schema)));
     }
 
-    private void note(Optional<List<LaneRange>> ranges) {
+    private static Optional<Voucher> voucherOf(CachedFile file, Optional<SignedFile> signed) {
+        return signed.map(found -> Voucher.decode(found.statement(), file.rows()));
+    }
+
+    private void note(Optional<List<LaneRange>> ranges, Omissions inThem) {
+        omissions = omissions.plus(inThem);
         ranges.ifPresentOrElse(vouched::addAll, () -> vouching = Optional.empty());
     }
 
@@ -111,6 +138,7 @@ final class CachedDraft implements AutoCloseable {
                         .map(range -> own.kind == SourceKind.LOG
                                 ? LaneRange.of(range.lane(), range.from(), range.to())
                                 : range)
-                        .toList());
+                        .toList(),
+                omissions);
     }
 }

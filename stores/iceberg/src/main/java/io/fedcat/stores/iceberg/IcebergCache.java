@@ -8,20 +8,22 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DecodedRange;
+import io.fedcat.stores.cache.FreshRows;
 import io.fedcat.stores.cache.Futures;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.cache.Slices;
+import io.fedcat.stores.cache.Voucher;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
-import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import io.fedcat.stores.iceberg.parquet.SignedFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.io.File;
@@ -44,12 +46,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
@@ -116,33 +118,23 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public CachedFile write(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read) {
+    public CachedFile write(long version, Projection columns, List<Selection> copied, FreshRows fresh) {
         boolean sorted = vouching.isPresent()
                 && copied.isEmpty()
-                && new LaneRanges(fresh).toList().equals(fresh);
+                && new LaneRanges(fresh.ranges()).toList().equals(fresh.ranges());
         return write(version, sorted ? SORTED : "", columns, draft -> {
             copied.forEach(draft::add);
-            try (BatchReader rows = CachedRows.fresh(fresh, read)) {
-                draft.forFresh(fresh).addAll(rows);
+            try (BatchReader rows = CachedRows.fresh(fresh.ranges(), fresh.read())) {
+                draft.addFresh(fresh, into -> into.addAll(rows));
             }
         });
     }
 
     @Override
-    public CachedFile writeQuickly(
-            long version,
-            Projection columns,
-            List<Selection> copied,
-            List<LaneRange> fresh,
-            Function<LaneRange, BatchReader> read) {
+    public CachedFile writeQuickly(long version, Projection columns, List<Selection> copied, FreshRows fresh) {
         return write(version, columns, draft -> {
             copied.forEach(draft::add);
-            CachedRows.addQuickly(fresh, read, draft.forFresh(fresh));
+            draft.addFresh(fresh, into -> CachedRows.addQuickly(fresh.ranges(), fresh.read(), into));
         });
     }
 
@@ -154,17 +146,17 @@ final class IcebergCache implements CacheDirectory {
         try (CachedDraft draft =
                 new CachedDraft(io, columns, newPath(files, version, note + ".parquet"), prefix(version), vouching)) {
             addRows.accept(draft);
-            return cached(draft.save(), columns);
+            return cached(draft.save(), columns).omitting(draft.omissions());
         }
     }
 
     @Override
     public CachedFile writeSegment(long version, Projection columns, List<DecodedRange> rows, Runnable onEncoded) {
         return write(version, columns, segment -> {
-            Draft draft =
-                    segment.forFresh(rows.stream().map(DecodedRange::range).toList());
-            rows.forEach(some -> draft.addAll(FileField.withPlace(some.range().lane(), some.reader())));
-            draft.finish();
+            rows.forEach(some -> segment.addFresh(
+                    some.asFresh(),
+                    into -> into.addAll(FileField.withPlace(some.range().lane(), some.reader()))));
+            segment.finish();
             onEncoded.run();
         });
     }
@@ -180,6 +172,12 @@ final class IcebergCache implements CacheDirectory {
     }
 
     static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
+        Metrics all = new Metrics(
+                file.recordCount(), null, null, file.nullValueCounts(), null, file.lowerBounds(), file.upperBounds());
+        return cached(file.location(), file.fileSizeInBytes(), all, columns);
+    }
+
+    private static CachedFile cached(String path, long bytes, Metrics file, Projection columns) {
         Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>();
         for (FileField field : FileField.of(columns).subList(0, columns.size())) {
             Long nulls = file.nullValueCounts().get(field.id());
@@ -192,16 +190,42 @@ final class IcebergCache implements CacheDirectory {
                                 file.upperBounds().get(field.id())));
             }
         }
-        return new CachedFile(file.location(), file.recordCount(), file.fileSizeInBytes(), metrics);
+        return new CachedFile(path, file.recordCount(), bytes, metrics);
     }
 
     @Override
     public BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns) {
-        return CachedRows.within(
-                        ParquetReader.open(io, file, FileField.ofCached(columns)),
+        return within(ParquetReader.open(io, file, FileField.ofCached(columns)), ranges, sieve, columns);
+    }
+
+    @Override
+    public Optional<Signed> signed(DataFile file, Projection allColumns) {
+        return SignedFile.open(io, file, FileField.ofCached(allColumns), signers, any -> true)
+                .map(opened -> {
+                    try (opened) {
+                        Voucher voucher = Voucher.decode(opened.statement(), file.rows());
+                        return new Signed(
+                                cached(file.path(), file.bytes(), opened.metrics(), allColumns)
+                                        .omitting(voucher.omissions()),
+                                voucher);
+                    }
+                });
+    }
+
+    @Override
+    public BatchReader readSigned(DataFile file, List<LaneRange> ranges, Projection columns, Predicate<Voucher> test) {
+        SignedFile signed = SignedFile.open(
+                        io,
+                        file,
                         FileField.ofCached(columns),
-                        ranges,
-                        sieve)
+                        signers,
+                        statement -> test.test(Voucher.decode(statement, file.rows())))
+                .orElseThrow(() -> new StoreException("expected a worker's voucher in " + file.path()));
+        return within(signed.rows(), ranges, Sieve.ALL, columns);
+    }
+
+    private static BatchReader within(BatchReader all, List<LaneRange> ranges, Sieve sieve, Projection columns) {
+        return CachedRows.within(all, FileField.ofCached(columns), ranges, sieve)
                 .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
     }
 

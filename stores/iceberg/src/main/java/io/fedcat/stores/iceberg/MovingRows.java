@@ -67,10 +67,7 @@ record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
 
     private void add(MovingFile moving, Draft draft) {
         CachedFile file = moving.file();
-        if (!moving.needsVoucher()) {
-            CachedRows.copying(io, file, fields, () -> draft.addFile(io, file.listed()));
-            return;
-        }
+
         Optional<SignedFile> signed = open(moving);
         if (signed.isPresent()) {
             try (SignedFile rows = signed.get()) {
@@ -92,7 +89,8 @@ record MovingRows(FileIO io, Signers signers, List<FileField> fields) {
                         moving.file().listed(),
                         fields,
                         signers,
-                        statement -> moving.accepts(Voucher.decode(statement))));
+                        statement -> moving.accepts(
+                                Voucher.decode(statement, moving.file().rows()))));
     }
 
     private static BatchReader fromStore(MovingFile moving) {

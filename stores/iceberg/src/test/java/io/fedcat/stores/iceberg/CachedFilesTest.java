@@ -11,6 +11,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.stores.cache.FreshRows;
 import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.contract.EveryType;
 import io.fedcat.stores.contract.Fixture;
@@ -89,7 +90,8 @@ class CachedFilesTest {
         events = events.add(3, "weight", "int");
         List<Row> rows = List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "old", -7));
         List<CachedFile> files = List.of(
-                write(List.of(), rows), cache.write(1, events.all(), List.of(), List.of(range(0, 1)), reader(rows)));
+                write(List.of(), rows),
+                cache.write(1, events.all(), List.of(), new FreshRows(List.of(range(0, 1)), reader(rows))));
 
         for (String type : List.of("int", "long")) {
             events = events.change("weight", "weight", type);
@@ -118,7 +120,8 @@ class CachedFilesTest {
         assertThat(Files.readString(Path.of(file.path()), ISO_8859_1)).contains("fedcat version");
         assertThat(file.bytes()).isEqualTo(Files.size(Path.of(file.path())));
         assertThat(read(file)).isEqualTo(rows);
-        CachedFile direct = cache.write(1, events.all(), List.of(), List.of(range(0, Long.MAX_VALUE)), reader(rows));
+        CachedFile direct =
+                cache.write(1, events.all(), List.of(), new FreshRows(List.of(range(0, Long.MAX_VALUE)), reader(rows)));
         assertThat(file.rows()).isEqualTo(direct.rows());
         assertThat(file.metrics()).isEqualTo(direct.metrics());
     }
@@ -130,7 +133,7 @@ class CachedFilesTest {
                         fresh.get(0).origin().lane(),
                         fresh.get(0).position(),
                         fresh.get(fresh.size() - 1).position() + 1));
-        return cache.writeQuickly(1, events.all(), copied, ranges, reader(fresh));
+        return cache.writeQuickly(1, events.all(), copied, new FreshRows(ranges, reader(fresh)));
     }
 
     private List<Row> read(CachedFile file) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnMetaData;
@@ -101,6 +102,12 @@ final class OwnFile implements AutoCloseable {
 
     List<RowGroup> groups() {
         return footer.getRow_groups();
+    }
+
+    /** They have no bounds unless all the file's fields were asked for, in their order. */
+    Metrics metrics() {
+        boolean areAll = Arrays.equals(places, IntStream.range(0, stored.size()).toArray());
+        return FileMetrics.of(footer, areAll ? leaves : List.of(), Set.of());
     }
 
     boolean hasFirstLeaves(int count) {

@@ -5,6 +5,7 @@ import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.io.FileIO;
 
 /** An open file that a trusted writer has {@linkplain Signatures signed}. Any byte that is not as it was signed counts as damage. */
@@ -35,6 +36,10 @@ public final class SignedFile implements AutoCloseable {
 
     public byte[] statement() {
         return statement.clone();
+    }
+
+    public Metrics metrics() {
+        return file.metrics();
     }
 
     /** Closing the reader closes the file. */
