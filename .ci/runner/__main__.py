@@ -20,7 +20,7 @@ from results import Result
 from schedule import Schedule
 from weights import Weight
 
-BUILD = Script("build", "./mvnw --threads 1C -Dquick -DskipTests -Plong,release,ci package")
+BUILD = Script("build", "./mvnw --threads 1C -Dquick -DskipTests -Plong,release,ci package && .ci/fetch")
 # Only for a job that hangs. Tests have limits of their own.
 LIMIT_S = 40 * 60
 USUAL_PORT = 7400

@@ -65,6 +65,7 @@ class TestClass(Job):
         class_path = [target / "test-classes", *(jars or [target / "classes"]), (target / "test-class-path.txt").read_text()]
         java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         return [
+            str(ROOT / ".ci/alone"),
             *(["env", "FEDCAT_TEST_NODES=1"] if self.is_it else []), str(java), "-ea", *self.options(plugin), f"-Dbasedir={self.directory}",
             "-Djqwik.reporting.onlyfailures=true", f"-Djqwik.database={self.output}/jqwik-database",
             "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",

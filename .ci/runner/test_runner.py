@@ -1,5 +1,6 @@
 """A runner that lost a job or a failure would pass anything."""
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -81,6 +82,14 @@ class Containing(unittest.TestCase):
         status, pid = self.contain(600, "setsid sleep 600 & echo $!; exit 3")
         self.assertEqual(status, "3")
         self.assertFalse(psutil.pid_exists(int(pid)))
+
+    def test_two_jobs_that_run_alone_can_use_one_port(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as held:
+            bind = f"import socket; socket.create_server({held.getsockname()})"
+            done = subprocess.run([jobs.ROOT / ".ci/alone", sys.executable, "-c", bind], text=True, capture_output=True)
+        if "gives no network namespace" in done.stderr:
+            self.skipTest(done.stderr)
+        self.assertEqual(done.returncode, 0, done.stderr)
 
     def test_a_job_that_hangs_fails(self) -> None:
         self.assertEqual(self.contain(1, "sleep 600")[0], "124")
