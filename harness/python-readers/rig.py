@@ -2,10 +2,10 @@
 
 import atexit
 import functools
+import itertools
 import json
 import os
 import re
-import socket
 import subprocess
 import tempfile
 import time
@@ -41,16 +41,18 @@ class Rig:
     def __init__(self) -> None:
         self._scratch = tempfile.TemporaryDirectory(prefix="fedcat-readers-")
         self._children: list[subprocess.Popen[bytes]] = []
+        self._numbers = itertools.count()
         self.dir = Path(self._scratch.name)
         self._env = {name: value for name, value in os.environ.items() if name not in ("FEDCAT_URL", "FEDCAT_SQL_URL")}
         atexit.register(self._stop)
         printed = self.run("cluster", "up", "--dir", self.dir / "cluster", "--nodes", "1", "--heap", "256m")
         self._env.update(re.findall(r"^export (FEDCAT_URL)='?(.*?)'?$", printed, re.MULTILINE))
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
-        for command in (["workers"], ["iceberg-rest", "--port", str(port)]):
-            self._children.append(subprocess.Popen([FEDCAT, *command], env=self._env, stdout=subprocess.DEVNULL))
-        self.url = f"http://127.0.0.1:{port}"
+        printed_by_front = self.dir / "front.txt"
+        self._children.append(subprocess.Popen([FEDCAT, "workers"], env=self._env, stdout=subprocess.DEVNULL))
+        with printed_by_front.open("wb") as out:
+            self._children.append(subprocess.Popen([FEDCAT, "iceberg-rest", "--port", "0"], env=self._env, stdout=out))
+        until(lambda: "\n" in printed_by_front.read_text(), "the front did not print its address")
+        self.url: str = re.findall(r"http://[\d.]+:\d+", printed_by_front.read_text())[0]
         until(lambda: urllib.request.urlopen(self.url + "/v1/config").read(), "the front did not start")
         self.catalog = fedcat.Client(self._env["FEDCAT_URL"], name="readers", timeout=60)
         self.front = load_catalog("front", type="rest", uri=self.url)
@@ -68,7 +70,8 @@ class Rig:
         return done.stdout
 
     def create(self, name: str, columns: dict[str, str], **definition: object) -> str:
-        """The first column is the key. No row moves until it is told to."""
+        """The first column is the key. No row moves until it is told to. The name gets a number, since tests share the catalog."""
+        name = f"{name}_{next(self._numbers)}"
         lanes: dict[str, Row] = {"log": {"lanes": 2}, "rows": {"lanes": 2}, "files": {}}
         self.run("table", "create", "--no-check", "-f", "-", stdin=json.dumps({
             "table": f"t.{name}",

@@ -80,10 +80,10 @@ class AttachedTest(unittest.TestCase):
 
     def test_columns_that_are_wider_than_the_owners_fields(self) -> None:
         columns = {"n": same("int", [7, -1], pa.int32()), "fee": LABELS["fee"]}
-        self.check("widened", columns)
+        table = self.check("widened", columns)
         for wider in ({"n": "long", "fee": "decimal(12,2)"}, {"fee": "decimal(38,2)"}):
-            self.rig.alter("t.widened", *({"op": "widen", "column": name, "type": kind} for name, kind in wider.items()))
-            self.compare("t.widened", columns)
+            self.rig.alter(table, *({"op": "widen", "column": name, "type": kind} for name, kind in wider.items()))
+            self.compare(table, columns)
 
     def test_pyiceberg_lets_a_missing_field_pass_a_negation_also_in_a_plain_table(self) -> None:
         """Once this fails, the differential test can give PyIceberg such filters."""
@@ -125,12 +125,13 @@ class AttachedTest(unittest.TestCase):
         for column in "abcdef":
             self.assertRegex(done.stderr, f"'{column}' needs its field as .* has the field '{column}' as ")
 
-    def check(self, name: str, columns: dict[str, Column], **options: object) -> None:
+    def check(self, name: str, columns: dict[str, Column], **options: object) -> str:
         types = {"id": "long"} | {column: each.type for column, each in columns.items()}
         rows = pa.table({"id": [1, 2]} | {column: each.stored for column, each in columns.items()})
         table = self.rig.create(name, types)
         self.rig.run("table", "attach-iceberg", table, self.owners(name, types, rows, **options))
         self.compare(table, columns)
+        return table
 
     def compare(self, table: str, columns: dict[str, Column]) -> None:
         texts = ", ".join(f'"{name}"::varchar AS "{name}"' for name in columns)

@@ -107,7 +107,7 @@ class LoadedTest(unittest.TestCase):
         self.assertCountEqual(pl.scan_iceberg(loaded).filter(pl.col("at") >= start, pl.col("at") < end).collect()["id"].to_list(), ids)
 
     def test_polars_reads_a_widened_decimal_once_its_files_are_written_again(self) -> None:
-        table = self.rig.create("rewritten", {"id": "long", "fee": "decimal(9,2)"})
+        table = self.rig.create("widened", {"id": "long", "fee": "decimal(9,2)"})
         self.rig.run("load", table, "-", "--format", "csv", stdin="id,fee\n1,-1.50\n")
         self.rig.ingest(table, [{"id": 2, "fee": "2.25"}])
         for digits in (12, 14, 38):
