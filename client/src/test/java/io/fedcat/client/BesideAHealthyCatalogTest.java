@@ -29,10 +29,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client gets to a node that serves, whatever the nodes before it do. */
+@ExtendWith(WarmClient.class)
 class BesideAHealthyCatalogTest {
     private static final TableName TABLE = TableName.parse("any.table");
     private static final Duration PATIENCE = Duration.ofSeconds(20);

@@ -27,8 +27,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** A client talks to one catalog, whoever listens at its addresses. */
+@ExtendWith(WarmClient.class)
 class OwnCatalogTest {
     private static final CatalogTag OWN = new CatalogTag(new CatalogId(1), 0);
     private static final CatalogTag COPY = new CatalogTag(OWN.id(), 17);
