@@ -2,15 +2,8 @@ package io.fedcat.harness.torture.checks;
 
 import io.fedcat.harness.torture.checks.model.Rules;
 import io.fedcat.harness.torture.checks.model.TableState;
-import io.fedcat.harness.torture.faults.Releases;
-import io.fedcat.harness.torture.history.Event.ClockRead;
 import io.fedcat.harness.torture.history.Event.FailedRead;
-import io.fedcat.harness.torture.history.Event.Setup;
 import io.fedcat.harness.torture.history.Promise;
-import io.fedcat.model.FormatLevel;
-import io.fedcat.model.change.Destination;
-import io.fedcat.model.change.HandOff;
-import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.TableName;
@@ -34,19 +27,9 @@ record RefusalCheck(Evidence evidence, Findings findings) {
     }
 
     private void check(Submission refused, ErrorCode code) {
-        if (code == ErrorCode.MALFORMED
-                && leavesDeletedRowsUncounted(refused.commit())
-                && mayHaveBeenRaisedBy(refused.decided())) {
-            return;
-        }
-        // Somebody else's cluster may have had a backup, and the editors leave no notices.
-        if (code == ErrorCode.NOTICE_NEEDED
-                && evidence.recording().all(Setup.class).noneMatch(Setup::ownCluster)) {
-            return;
-        }
         long least = evidence.versions().least(refused.sent());
         long most = evidence.versions().most(refused.decided());
-        if (!evidence.replay().covers(most)) {
+        if (!evidence.replay().covers(most) || new Excuses(evidence).cover(refused, code, most)) {
             return;
         }
         Stream<Long> changes = refused.commit().changes().stream()
@@ -56,26 +39,6 @@ record RefusalCheck(Evidence evidence, Findings findings) {
                 Stream.concat(Stream.of(least), changes)
                         .anyMatch(version -> hasReason(refused.commit(), code, version)),
                 () -> "no version from %d to %d gives a reason to refuse %s".formatted(least, most, refused));
-    }
-
-    /** Level 12 refuses such a hand-off, which is why the upgrade's steps have the workers go first. */
-    private static boolean leavesDeletedRowsUncounted(Commit commit) {
-        return commit.author().equals(Releases.EARLIER_WORKER)
-                && commit.changes().stream()
-                        .anyMatch(change -> change instanceof HandOff handOff
-                                && handOff.skipped() == 0
-                                && handOff.into() instanceof Destination.ToFiles files
-                                && files.rows()
-                                        < handOff.ranges().stream()
-                                                .mapToLong(LaneRange::length)
-                                                .sum());
-    }
-
-    private boolean mayHaveBeenRaisedBy(long time) {
-        return evidence.recording()
-                .all(ClockRead.class)
-                .noneMatch(read ->
-                        read.call().sent() > time && !read.clock().level().has(FormatLevel.NEWEST));
     }
 
     private boolean hasReason(Commit commit, ErrorCode code, long version) {

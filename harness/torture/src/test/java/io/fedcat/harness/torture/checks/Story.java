@@ -65,7 +65,11 @@ final class Story {
 
     /** It begins with the table's creation, as version 1. */
     Story() {
-        events.add(new Setup("faults", 0, 3, true));
+        this(true);
+    }
+
+    Story(boolean ownCluster) {
+        events.add(new Setup("faults", 0, 3, ownCluster));
         commit(1, creation);
     }
 
