@@ -27,25 +27,23 @@ class PlacementIT {
         String[] kernel = System.getProperty("os.version").split("\\D", 3);
         assumeTrue(100 * Integer.parseInt(kernel[0]) + Integer.parseInt(kernel[1]) >= 612);
         assumeTrue(Files.exists(Path.of("/proc/self/sched")));
-        long pid = testbed.cluster(builder -> builder.nodes(1).eventLoops(2))
-                .node(0)
+        // Only a follower is sure to have started the inbox's thread.
+        long pid = testbed.cluster(builder -> builder.nodes(3).eventLoops(2))
+                .followers()
+                .get(0)
                 .pid();
 
-        eventually("the peer loop, both event loops and the apply thread have them")
+        eventually("the peer loop, both event loops, the inbox and the apply thread have them")
                 .ignoreExceptions()
                 .untilAsserted(() -> assertThat(slicesOf(pid))
                         .filteredOn(nanos -> nanos <= 400_000)
-                        .containsExactlyInAnyOrder(100_000L, 400_000L, 400_000L, 400_000L));
+                        .containsExactlyInAnyOrder(100_000L, 400_000L, 400_000L, 400_000L, 400_000L));
     }
 
     private static List<Long> slicesOf(long pid) throws IOException {
         List<Long> slices = new ArrayList<>();
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
             for (Path thread : threads.toList()) {
-                // The inbox's thread gets them too, but a sole voter starts it only if a round overtakes a commit.
-                if (Files.readString(thread.resolve("comm")).startsWith("fedcat-raft-inb")) {
-                    continue;
-                }
                 Files.readAllLines(thread.resolve("sched")).stream()
                         .filter(line -> line.startsWith("se.slice"))
                         .forEach(line -> slices.add(Long.parseLong(line.replaceAll("\\D", ""))));

@@ -34,10 +34,28 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
     private static final long LOOK_MS = 10;
 
     private final EmbeddedChannel loop = new EmbeddedChannel();
+    private boolean leaderAnswers;
     private boolean stood;
+
+    /** For real pauses of this process, which the stopped clock cannot hide. */
+    private long longestAllowanceMs;
 
     @Test
     void aLeaderThatDiesBeforeItsFirstLookIsNotWaitedFor(@TempDir Path directory) throws IOException {
+        assertThat(msUntilItStands(directory)).isLessThanOrEqualTo(3 * LOOK_MS);
+    }
+
+    @Test
+    void aLeaderThatAnswersLooksButSendsNothingGetsOneElectionTimeout(@TempDir Path directory) throws IOException {
+        leaderAnswers = true;
+
+        long waitedMs = msUntilItStands(directory);
+
+        long timeoutMs = LOOK_MS * SuspicionTimeout.LOOKS_PER_ELECTION_TIMEOUT;
+        assertThat(waitedMs).isBetween(timeoutMs, timeoutMs + 3 * LOOK_MS + longestAllowanceMs);
+    }
+
+    private long msUntilItStands(Path directory) throws IOException {
         try (Witness witness = Witness.at(directory.resolve("witness"), Member.parse("a@host:1:2"))) {
             DiskState disk =
                     new DiskState(List.of(DEAD, ALLY, SELF), new RejoinGate(witness, GenerationStore.in(directory)));
@@ -47,17 +65,21 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
             loop.freezeTime();
             new LeaderFailureDetector(config, this, disk, this).start();
 
-            for (int look = 0; look < 3; look++) {
+            long ms = 0;
+            for (; !stood && ms < 60_000; ms += LOOK_MS) {
                 loop.advanceTimeBy(LOOK_MS, MILLISECONDS);
                 loop.runPendingTasks();
             }
-
-            assertThat(stood).isTrue();
+            return ms;
         }
     }
 
     @Override
     public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
+        if (peer.equals(DEAD) && leaderAnswers) {
+            return CompletableFuture.completedFuture(
+                    new LeaderProbeReply(peer.name(), TERM, LeaderProbeReply.Mood.LEADS, Position.NONE).encode());
+        }
         return peer.equals(DEAD)
                 ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("it closed the connection"))
                 : CompletableFuture.completedFuture(
@@ -90,7 +112,9 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
     }
 
     @Override
-    public void advise(boolean trustsLeader, long allowForPausesMs) {}
+    public void advise(boolean trustsLeader, long allowForPausesMs) {
+        longestAllowanceMs = Math.max(longestAllowanceMs, allowForPausesMs);
+    }
 
     @Override
     public boolean isFit() {

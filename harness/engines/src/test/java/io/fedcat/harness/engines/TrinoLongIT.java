@@ -17,6 +17,11 @@ import io.fedcat.workers.correct.TableCorrector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,7 +81,7 @@ class TrinoLongIT {
 
     /** One key keeps the rows in order, and the file has three row groups. */
     @Test
-    void rowGroupsAreSkippedByTheirOwnColumnAfterItsNameHasPassedToAnother() {
+    void rowGroupsAreSkippedByTheirOwnColumnAfterItsNameHasPassedToAnother() throws SQLException {
         LiveTable table = engines.create("r.grouped", List.of("lane int", "up long", "down long"));
         table.ingest(LongStream.range(0, 300_000)
                 .mapToObj(n -> Map.of("lane", 0, "up", n, "down", -n))
@@ -86,7 +91,23 @@ class TrinoLongIT {
 
         String query = "SELECT count(*) FROM [r.grouped] WHERE up > -1000";
         assertThat(trino.one(query)).isEqualTo("1000");
-        assertThat(trino.one("EXPLAIN ANALYZE " + query)).containsPattern("Input: 1[23]\\d{4} rows");
+        assertThat(trino.one("EXPLAIN ANALYZE " + query))
+                .contains("Input: " + rowsOfFirstGroup(table.files().get(0)) + " rows");
+    }
+
+    private static long rowsOfFirstGroup(Path file) throws SQLException {
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                PreparedStatement footer = duckDb.prepareStatement(
+                        "SELECT row_group_num_rows FROM parquet_metadata(?) WHERE row_group_id = 0")) {
+            footer.setString(1, file.toString());
+            try (ResultSet groups = footer.executeQuery()) {
+                assertThat(groups.next()).isTrue();
+                assertThat(groups.getLong(1))
+                        .as("the rows of one group of three")
+                        .isLessThan(150_000);
+                return groups.getLong(1);
+            }
+        }
     }
 
     /** Each constant is all that one file has. The other file is gone, so the query fails unless it is ruled out. */
