@@ -1,6 +1,6 @@
 # Every edit leaves evidence in its file store
 
-Date: 2027-01-09. Area: workers.
+Date: 2027-01-09. Area: workers. Status: in use.
 
 ## The problem
 

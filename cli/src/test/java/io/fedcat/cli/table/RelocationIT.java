@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.restore.Quarantine;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
@@ -13,16 +14,22 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.ingest.Ingester;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -40,14 +47,7 @@ class RelocationIT {
                         .inMemory()
                         .start();
                 FedcatClient client = FedcatClient.connect(cluster.clientOptions())) {
-            client.submit(Commit.of(
-                            "test",
-                            new CreateTable(
-                                    NAME,
-                                    List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
-                                    List.of(SourceSpec.rows("rows", old.toString(), 2)))))
-                    .join()
-                    .orThrow();
+            create(client, SourceSpec.rows("rows", old.toString(), 2));
             ingest(client, 1);
             Path copy = copy(old, dir.resolve("copy"));
 
@@ -73,14 +73,7 @@ class RelocationIT {
                         .start();
                 FedcatClient client = FedcatClient.connect(cluster.clientOptions());
                 Stores stores = new Stores()) {
-            client.submit(Commit.of(
-                            "test",
-                            new CreateTable(
-                                    NAME,
-                                    List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
-                                    List.of(SourceSpec.files("files", old.toString())))))
-                    .join()
-                    .orThrow();
+            create(client, SourceSpec.files("files", old.toString()));
             Table table = client.cut(NAME).join().table();
             Source files = table.source("files");
             Source withoutTheMark = files.at(dir.resolve("new").toString());
@@ -102,6 +95,88 @@ class RelocationIT {
             RelocationCheck.require(
                     table, files.at(copy(old, dir.resolve("whole")).toString()));
         }
+    }
+
+    @Test
+    void aRowStoreIsNotRelocatedWithoutTheRowsThatARestoreKept(@TempDir Path dir) throws IOException {
+        Path old = dir.resolve("old");
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("first"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions())) {
+            create(client, SourceSpec.rows("rows", old.toString(), 1));
+            ingest(client, 1);
+            client.cluster().backup(dir.resolve("backup")).join();
+            copy(old, dir.resolve("early"));
+            ingest(client, 2);
+        }
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("second"))
+                        .nodes(1)
+                        .inMemory()
+                        .restoring(dir.resolve("backup"))
+                        .start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions())) {
+            Quarantine.of(client).orElseThrow().checkAndLift(NAME);
+            Table table = client.cut(NAME).join().table();
+
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> RelocationCheck.require(
+                            table, table.source("rows").at(dir.resolve("early").toString())))
+                    .withMessageContaining("backup export");
+            RelocationCheck.require(
+                    table,
+                    table.source("rows").at(copy(old, dir.resolve("whole")).toString()));
+        }
+    }
+
+    @Test
+    void everyDataFileAndEveryFileOfBadRecordsIsLookedFor(@TempDir Path dir) throws IOException {
+        Path old = dir.resolve("old");
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions());
+                Stores stores = new Stores()) {
+            create(client, SourceSpec.files("files", old.toString()));
+            Table empty = client.cut(NAME).join().table();
+            FileStore store = stores.files(empty, empty.source("files"));
+            String bad = store.badRecords().write(1, 0, new byte[0]);
+            Path moved = Files.move(old, dir.resolve("moved"));
+            Files.delete(moved.resolve("fedcat/%s/bad-records/%s"
+                    .formatted(Tenancy.of(empty, empty.source("files")).directoryName(), bad)));
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() ->
+                            RelocationCheck.require(empty, empty.source("files").at(moved.toString())))
+                    .withMessageContaining(bad);
+            Files.move(moved, old);
+            store.badRecords().delete(bad);
+
+            for (long id = 0; id < 20; id++) {
+                RowChanges.Builder row = new RowChanges.Builder(empty, 0);
+                row.add(Arrays.asList(id));
+                new Editor(WorkerContext.of(client, stores, NAME, "editor")).apply(row::build);
+            }
+            Table table = client.cut(NAME).join().table();
+            Source files = table.source("files");
+            try (Stream<DataFile> listed = store.list(files.files(), Projection.all(table, files))) {
+                Files.delete(Path.of(listed.toList().get(18).path()));
+            }
+            Source relocated = files.at(copy(old, dir.resolve("copy")).toString());
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> RelocationCheck.require(table, relocated))
+                    .withMessageContaining("no such file");
+        }
+    }
+
+    private static void create(FedcatClient client, SourceSpec source) {
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                NAME, List.of(new ColumnSpec("id", ColumnType.parse("long"), true)), List.of(source))))
+                .join()
+                .orThrow();
     }
 
     /** Returns how many claims were live during each check. */

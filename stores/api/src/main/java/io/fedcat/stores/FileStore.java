@@ -10,6 +10,8 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.IssuedOrigins;
+import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
@@ -19,7 +21,9 @@ import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -232,12 +236,24 @@ public interface FileStore extends Store {
     void fenceBelow(long token);
 
     /**
+     * Precedes {@link #fenceBelow} where the table is still exactly its backup's. It notes which origins the two histories share, and takes the store's former locations over.
+     */
+    void beginRestore(long token, IssuedOrigins ofBackup);
+
+    /**
      * Reads the data files that are {@linkplain #kept kept}, or will be once a restored table takes the store over, but for those
      * that the bounds list. It changes nothing.
      *
      * @param alsoBelow a token below which files are wanted although they are not kept, or 0
      */
     void readKept(FileBounds shown, long alsoBelow, KeptRows into);
+
+    /**
+     * The deaths among those rows, by the first version of the restored catalog that had them, or 0. Those of a living table since its last restore are left out.
+     *
+     * @param unreadable is told the path of each file that is lost or damaged, and why
+     */
+    Map<Long, KeptDeaths> keptDeaths(long alsoBelow, BiConsumer<String, String> unreadable);
 
     /**
      * Lets the collector delete those of the {@linkplain #kept kept} files that the table does not use.

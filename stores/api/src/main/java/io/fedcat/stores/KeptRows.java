@@ -29,6 +29,9 @@ public interface KeptRows {
 
     void add(Kept row);
 
+    /** Takes the keys of a log's record that no column reads, but that one may have read before. They matter only if its row is not shown. */
+    default void addUnread(Kept keys) {}
+
     /** Says that some rows of a file or a SQL table could not be read. Others of its rows may have been added. */
     void unreadable(String place, String why);
 }

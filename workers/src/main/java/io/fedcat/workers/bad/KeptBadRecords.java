@@ -37,6 +37,8 @@ public final class KeptBadRecords {
         this.context = context;
         TableClient catalog = new TableClient(context);
         Table first = catalog.table();
+        // On an empty mount point there would seem to be none.
+        context.stores().requireMarker(first, Editor.homeOf(first));
         this.files = context.stores().files(first, Editor.homeOf(first)).badRecords();
         // In this order, a listed file's writer either is still live, or has saved all that it ever will before the
         // cut.
@@ -57,6 +59,11 @@ public final class KeptBadRecords {
      * @param onUnreadable is told of each file that cannot be read. The others are read all the same.
      */
     public long forEach(Consumer<BadRecord> action, Consumer<MissingDataException> onUnreadable) {
+        try {
+            files.requireAll();
+        } catch (MissingDataException e) {
+            onUnreadable.accept(e);
+        }
         DeadSet.Builder seen = new DeadSet.Builder();
         for (String name : names) {
             List<BadRecord> all;

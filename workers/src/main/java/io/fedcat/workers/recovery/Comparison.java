@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -34,7 +35,7 @@ final class Comparison {
     enum Verdict {
         /** The newest version of a row that the table lacks. */
         MISSING,
-        /** Any other version of a row, or one that the table may have under another origin. */
+        /** Any other version of a row, one that the table may have under another origin, or one that may have been deleted. */
         OTHER,
         /** The table shows it, but it had been deleted. */
         DELETED
@@ -45,8 +46,10 @@ final class Comparison {
     private final List<Integer> keys;
     private final Set<String> logs;
 
-    /** What the edits that a restore has lost had killed, with what the table's own have. */
-    private final DeadSet dead;
+    private final NavigableSet<Long> restores;
+
+    /** By the id of the table. */
+    private final Map<Long, Histories> histories = new HashMap<>();
 
     /** A copy of a row that the table itself has killed, and still stores, is no loss. */
     private final DeadSet ownDead;
@@ -61,11 +64,10 @@ final class Comparison {
 
     Comparison(KeptData data) {
         this.data = data;
-        this.columns = new ExportColumns(
-                data.table(),
-                data.restores().stream()
-                        .map(RestoreList.Restore::version)
-                        .collect(Collectors.toCollection(TreeSet::new)));
+        this.restores = data.restores().stream()
+                .map(RestoreList.Restore::version)
+                .collect(Collectors.toCollection(TreeSet::new));
+        this.columns = new ExportColumns(data.table(), restores);
         this.keys = columns.keys();
         List<DeadFile> lost =
                 data.table().map(named -> lostDeadFiles(data.stores(), named)).orElse(List.of());
@@ -75,8 +77,9 @@ final class Comparison {
                         .formatted(file.origins())));
         this.isInDoubt = !lost.isEmpty();
         this.readable = data.table().map(table -> isInDoubt ? without(lost, table) : table);
-        this.dead = readable.map(table -> deadOf(data.stores(), table)).orElse(DeadSet.NONE);
+
         this.ownDead = readable.map(table -> data.stores().deadRows().of(table)).orElse(DeadSet.NONE);
+        readable.ifPresent(table -> historiesOf(table.id()).addPresent(table, ownDead, data.isQuarantined()));
         this.logs = data.table().stream()
                 .flatMap(table -> table.sources().stream())
                 .filter(source -> source.kind() == SourceKind.LOG)
@@ -95,13 +98,18 @@ final class Comparison {
         return table.with(home.with(home.files().with(table.edits().without(lost))));
     }
 
-    private static DeadSet deadOf(Stores stores, Table table) {
-        return table.editStore()
-                .map(home -> stores.files(table, home)
-                        .deadFiles()
-                        .kept()
-                        .plus(stores.deadRows().of(table)))
-                .orElse(DeadSet.NONE);
+    private Histories historiesOf(long tableId) {
+        return histories.computeIfAbsent(tableId, any -> new Histories(restores));
+    }
+
+    /** Whether the copy may be of an edit that was never saved. Ask it once the rows are being passed on. */
+    boolean isUnproved(RowCopy copy) {
+        return copy.isOfAnEdit() && !historiesOf(copy.tableId()).wasSaved(copy);
+    }
+
+    /** Ask it once the rows are being passed on. */
+    Histories.Answer hasDied(RowCopy copy) {
+        return historiesOf(copy.tableId()).hasDied(copy);
     }
 
     ExportColumns columns() {
@@ -117,16 +125,14 @@ final class Comparison {
     void run(BiConsumer<Verdict, RowCopy> found) throws IOException {
         try (Spill copies = new Spill()) {
             Sieve origins = new Sieve();
-            new KeptReader(data).read(mapping -> collector(mapping, copies, origins));
-            if (!isInDoubt
-                    && copies.count() == 0
-                    && dead.size()
-                            == data.table()
-                                    .map(table -> table.edits().deadOrigins())
-                                    .orElse(0L)) {
+            new KeptReader(data, this::historiesOf)
+                    .read((tableId, mapping) -> collector(tableId, mapping, copies, origins));
+            DeadSet dead =
+                    readable.map(table -> historiesOf(table.id()).suspects()).orElse(DeadSet.NONE);
+            if (!isInDoubt && copies.count() == 0 && dead.size() == ownDead.size()) {
                 return;
             }
-            readable.ifPresent(table -> addShown(table, origins, copies));
+            readable.ifPresent(table -> addShown(table, dead, origins, copies));
             List<RowCopy> group = new ArrayList<>();
             copies.forEachSorted(copy -> {
                 if (!group.isEmpty() && !group.get(0).group().equals(copy.group())) {
@@ -139,18 +145,28 @@ final class Comparison {
         }
     }
 
-    private KeptRows collector(List<Field> mapping, Spill copies, Sieve origins) {
+    private KeptRows collector(long tableId, List<Field> mapping, Spill copies, Sieve origins) {
         Map<String, Integer> mapped = new HashMap<>();
         IntStream.range(0, mapping.size())
                 .forEach(place -> mapped.putIfAbsent(mapping.get(place).name(), place));
         return new KeptRows() {
             @Override
             public void add(Kept row) {
+                add(row, row.deleted() ? Kind.DELETION : Kind.KEPT);
+            }
+
+            @Override
+            public void addUnread(Kept keys) {
+                add(keys, Kind.UNREAD);
+            }
+
+            private void add(Kept row, Kind kind) {
                 String group = RowCopy.groupOf(row.origin());
                 origins.add(group);
                 copies.add(new RowCopy(
                         group,
-                        row.deleted() ? Kind.DELETION : Kind.KEPT,
+                        kind,
+                        tableId,
                         row.origin(),
                         row.place(),
                         row.token(),
@@ -165,7 +181,7 @@ final class Comparison {
         };
     }
 
-    private void addShown(Table table, Sieve origins, Spill copies) {
+    private void addShown(Table table, DeadSet dead, Sieve origins, Spill copies) {
         List<Integer> places =
                 IntStream.range(0, table.schema().columns().size()).boxed().toList();
         new ShownRows(data.stores(), table)
@@ -179,10 +195,11 @@ final class Comparison {
                                 copies.add(new RowCopy(
                                         group,
                                         isInDoubt ? Kind.KEPT : Kind.SHOWN,
+                                        table.id(),
                                         row.origin(),
                                         "",
                                         0,
-                                        0,
+                                        table.restoredAt(),
                                         ExportColumns.valuesOf(row, places)));
                             }
                         });
@@ -197,19 +214,28 @@ final class Comparison {
                 .forEach(row -> deletions.stream()
                         .filter(deletion -> isSameRow(row, deletion))
                         .findFirst()
-                        .or(() -> Optional.of(row).filter(same -> dead.contains(same.origin())))
-                        .ifPresent(deletion -> found.accept(Verdict.DELETED, deletion)));
+                        .ifPresentOrElse(
+                                deletion -> found.accept(Verdict.DELETED, deletion), () -> judgeShown(row, found)));
         List<RowCopy> distinct = distinct(only(Kind.KEPT, group));
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
                 boolean isOutdated = isInDoubt
-                        || dead.contains(copy.origin())
+                        || hasDied(copy) != Histories.Answer.NO
                         || newer.stream().anyMatch(row -> isSameRow(row, copy))
                         || deletions.stream().anyMatch(later -> later.token() > copy.token() && isSameRow(later, copy));
-                found.accept(isOutdated ? Verdict.OTHER : Verdict.MISSING, copy);
+                found.accept(
+                        isOutdated ? Verdict.OTHER : Verdict.MISSING,
+                        only(Kind.UNREAD, group).stream().reduce(copy, RowCopy::plus));
                 newer.add(copy);
             }
+        }
+    }
+
+    private void judgeShown(RowCopy row, BiConsumer<Verdict, RowCopy> found) {
+        Histories.Answer died = hasDied(row);
+        if (died != Histories.Answer.NO) {
+            found.accept(died == Histories.Answer.YES ? Verdict.DELETED : Verdict.OTHER, row);
         }
     }
 
@@ -229,6 +255,13 @@ final class Comparison {
 
     /** A row without a key is never corrected. So other values at a row store's position are another row's. */
     private boolean isSameRow(RowCopy one, RowCopy other) {
+        if (one.isOfAnEdit()
+                && one.tableId() == other.tableId()
+                && historiesOf(one.tableId()).share(one.origin(), one.restoredAt(), other.restoredAt())
+                        == Histories.Answer.YES) {
+            // Other values there are those of an edit that was never saved.
+            return true;
+        }
         return keys.isEmpty()
                 ? logs.contains(one.origin().source()) || one.agreesWith(other)
                 : keys.stream().allMatch(key -> one.value(key).equals(other.value(key)));

@@ -3,7 +3,6 @@ package io.fedcat.workers.recovery;
 import com.fasterxml.sort.DataReader;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.disk.Disk;
@@ -20,7 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,19 +52,34 @@ final class Exporter {
             Set<String> sources = data.knownSources();
             Sieve lackingKeys = new Sieve();
             comparison.run((verdict, copy) -> {
-                if (verdict != Verdict.MISSING) {
+                // An edit kills the row that it updates too, which only the key can show.
+                boolean mayBeReplaced =
+                        verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
+                if (verdict != Verdict.MISSING && !mayBeReplaced) {
                     (verdict == Verdict.DELETED ? deleted : other).add(copy);
                 } else if (keys.isEmpty()) {
-                    (sources.isEmpty() || sources.contains(copy.origin().source()) ? missing : other).add(copy);
+                    boolean isKnown = copy.isOfAnEdit()
+                            ? !comparison.isUnproved(copy)
+                            : sources.isEmpty()
+                                    || sources.contains(copy.origin().source());
+                    (isKnown ? missing : other).add(copy);
                 } else {
                     String key = keyOf(copy.values(), keys);
                     lackingKeys.add(key);
-                    lacking.add(copy.in(key));
+                    lacking.add(copy.in(key).as(mayBeReplaced ? RowCopy.Kind.DELETION : copy.kind()));
                 }
             });
             if (lacking.count() > 0) {
                 addShownKeys(data.table().orElseThrow(), keys, lackingKeys, lacking);
-                sortByKey(lacking, missing, other);
+                KeyVerdicts verdicts =
+                        new KeyVerdicts(comparison, data.table().orElseThrow().keyed());
+                lacking.forEachSorted(copy -> verdicts.next(copy)
+                        .ifPresent(verdict -> (switch (verdict) {
+                                    case MISSING -> missing;
+                                    case OTHER -> other;
+                                    case DELETED -> deleted;
+                                })
+                                .add(copy)));
             }
             // The last to appear, since a script may ingest it without looking at the others.
             long others = write(Verdict.OTHER, other);
@@ -80,36 +93,10 @@ final class Exporter {
         new ShownRows(data.stores(), table).withColumns(columns, row -> {
             String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
             if (wanted.mayHave(key)) {
-                into.add(new RowCopy(key, RowCopy.Kind.SHOWN, row.origin(), "", 0, 0, Map.of()));
+                into.add(new RowCopy(
+                        key, RowCopy.Kind.SHOWN, table.id(), row.origin(), "", 0, table.restoredAt(), Map.of()));
             }
         });
-    }
-
-    /**
-     * Nothing makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. Nor is an
-     * older equal of the newest: a salvage may have given it up, after which it was ingested again. And an edit gives each version of a row a
-     * new origin, even if it is never saved, so only the newest row of a key that it wrote is missing.
-     */
-    private static void sortByKey(Spill lacking, Spill missing, Spill other) throws IOException {
-        AtomicReference<@Nullable RowCopy> firstOfKey = new AtomicReference<>();
-        lacking.forEachSorted(copy -> {
-            RowCopy first = firstOfKey.get();
-            if (first == null || !first.group().equals(copy.group())) {
-                first = copy;
-                firstOfKey.set(copy);
-            }
-            if (copy.kind() == RowCopy.Kind.KEPT) {
-                boolean isRepeated = !first.origin().equals(copy.origin())
-                        && (first.covers(copy) || isEdited(first) || isEdited(copy));
-                boolean isMissing =
-                        first.kind() == RowCopy.Kind.KEPT && first.restoredAt() == copy.restoredAt() && !isRepeated;
-                (isMissing ? missing : other).add(copy);
-            }
-        });
-    }
-
-    private static boolean isEdited(RowCopy copy) {
-        return copy.origin().source().equals(Edits.SOURCE);
     }
 
     private static String keyOf(Map<Integer, Optional<String>> values, List<Integer> keys) {

@@ -23,7 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 
 /**
  * Reads all that a discard would let a collector free. After a salvage that includes what has been handed off, which may be the last
@@ -34,14 +35,18 @@ final class KeptReader {
     private final Optional<Table> table;
     private final Retention retention;
 
-    KeptReader(KeptData data) {
+    private final LongFunction<Histories> histories;
+
+    /** @param histories by the id of the table. They are told what the stores know of deaths. */
+    KeptReader(KeptData data, LongFunction<Histories> histories) {
+        this.histories = histories;
         this.data = data;
         this.table = data.table();
         this.retention = data.retention();
     }
 
-    /** @param into gives the receiver for a store with this mapping */
-    void read(Function<List<Field>, KeptRows> into) {
+    /** @param into gives the receiver for a store of the table with this id, with this mapping */
+    void read(BiFunction<Long, List<Field>, KeptRows> into) {
         List<Place> places = new ArrayList<>(data.places());
         SortedMap<String, String> silent = new TreeMap<>();
         for (Retention.Departed source : leaving()) {
@@ -57,18 +62,24 @@ final class KeptReader {
         boolean isSalvaged = places.stream().anyMatch(place -> place.store().isSalvaged());
         if (isSalvaged) {
             // Otherwise such a store's own marks keep it, and this discard does not touch those.
-            silent.forEach(into.apply(List.of())::unreadable);
+            silent.forEach(into.apply(0L, List.of())::unreadable);
         }
         // The logs come last, since their records do not say which types the lost columns had.
         places.sort(Comparator.comparing(place -> place.store() instanceof LogStore));
         for (Place place : places) {
+            long tableId = place.departed()
+                    .map(Retention.Departed::tableId)
+                    .orElseGet(() -> table.orElseThrow().id());
+            if (place.store() instanceof RowStore) {
+                histories.apply(tableId).addRowStore(place.source());
+            }
             if (place.departed().isEmpty()) {
-                readPresent(place, isSalvaged, into.apply(place.mapping()));
+                readPresent(place, isSalvaged, into.apply(tableId, place.mapping()));
             } else if (isSalvaged || !data.keptIn(place).isEmpty()) {
                 readDeparted(
                         place,
                         isSalvaged,
-                        into.apply(freshMapping(place.departed().get())));
+                        into.apply(tableId, freshMapping(place.departed().get())));
             }
         }
     }
@@ -96,12 +107,15 @@ final class KeptReader {
     private void readPresent(Place place, boolean isSalvaged, KeptRows into) {
         Table present = table.orElseThrow();
         Source source = present.source(place.source());
+        // On an empty mount point, nothing would seem to be kept.
+        data.stores().requireMarker(present, source);
         if (place.store() instanceof RowStore rows) {
             rows.readKept(source.lanes(), isSalvaged, into);
         } else if (place.store() instanceof FileStore files) {
             files.readKept(source.files(), 0, into);
+            histories.apply(present.id()).addKept(files, 0, into);
         } else if (place.store() instanceof LogStore log) {
-            KeptRecords records = new KeptRecords(present, source, log, data.formerSources(), into);
+            KeptRecords records = records(source, log, into);
             LaneVector start = source.lanes().start();
             boolean keeps = !log.kept().isEmpty();
             if (isSalvaged) {
@@ -130,6 +144,7 @@ final class KeptReader {
                     .map(Source::files)
                     .orElse(new FileBounds(null, List.of()));
             files.readKept(shown, gone.lastToken() + 1, into);
+            histories.apply(gone.tableId()).addKept(files, gone.lastToken() + 1, into);
         } else if (place.store() instanceof LogStore log && !isStillRead(gone)) {
             try {
                 readFormerLog(gone, log, isSalvaged, into);
@@ -153,7 +168,7 @@ final class KeptReader {
         List<Field> mapping = freshMapping(gone);
         if (!mapping.isEmpty()) {
             Source source = new Source(gone.source(), gone.kind(), gone.location(), 0, mapping, LaneBounds.NONE);
-            new KeptRecords(table.orElseThrow(), source, log, data.formerSources(), into).read(from, ends);
+            records(source, log, into).read(from, ends);
         } else if (!from.hasReached(ends)) {
             into.unreadable(
                     gone.location(), "its table was dropped, so nothing says what the columns of its records are");
@@ -166,5 +181,16 @@ final class KeptReader {
                 .flatMap(present -> present.schema().columns().stream())
                 .map(column -> new Field(column.id(), Source.freshField(gone.kind(), 0, column), 0, true))
                 .toList();
+    }
+
+    private KeptRecords records(Source log, LogStore store, KeptRows into) {
+        Table present = table.orElseThrow();
+        return new KeptRecords(
+                present,
+                log,
+                store,
+                data.formerSources(),
+                histories.apply(present.id()).suspects(),
+                into);
     }
 }

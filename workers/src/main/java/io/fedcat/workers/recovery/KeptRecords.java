@@ -1,39 +1,58 @@
 package io.fedcat.workers.recovery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Stamp;
 import io.fedcat.stores.row.Values;
+import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.input.InputFormat;
 import io.fedcat.workers.origin.FittingRows;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Reads a log's records for a comparison. A log keeps no copies, so these are the records that only a discard lets collectors trim. */
-record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> formerSources, KeptRows into) {
+/** Reads a log's records for a comparison. A log keeps no copies, so these are the records that only a discard lets collectors trim.
+ *
+ * @param dead among them are the bad records, which have a copy elsewhere
+ */
+record KeptRecords(
+        Table table, Source log, LogStore store, List<FormerSource> formerSources, DeadSet dead, KeptRows into) {
     /** Reads records as the table's columns, so their values go by name. */
     void read(LaneVector from, LaneVector to) {
-        Projection columns = Projection.all(table, log);
+        if (mayHaveHadOtherKeys()) {
+            read(from, to, Projection.fittingNothing(table, log).asking(this::addUnreadKeys), none -> List.of());
+        }
+        Projection columns = Projection.all(table, log).asking(this::addMisfit);
         read(
                 from,
                 to,
@@ -42,6 +61,79 @@ record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> f
                         .mapToObj(i ->
                                 new KeptRows.Value("", columns.columns().get(i).name(), record.get(i)))
                         .toList());
+    }
+
+    /** The catalog remembers no earlier mapping, and none at all of a log that was detached. */
+    private boolean mayHaveHadOtherKeys() {
+        long created = table.sources().stream()
+                .flatMap(source -> source.mapping().stream())
+                .mapToLong(field -> field.choice().since())
+                .min()
+                .orElse(0);
+        return !table.find(log.name()).equals(Optional.of(log))
+                || log.mapping().stream()
+                        .map(Field::choice)
+                        .anyMatch(choice -> choice.exposed() && choice.since() > created);
+    }
+
+    /** It may have been a row under an earlier mapping, so it is given with all of its keys. */
+    private boolean addMisfit(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
+        if (!SettingAside.isBad(why)) {
+            return false;
+        }
+        Origin origin = new Origin(log.name(), lane, position);
+        if (!dead.contains(originOf(origin))) {
+            List<KeptRows.Value> values = keysOf(raw.get()).entrySet().stream()
+                    .map(key -> new KeptRows.Value("", key.getKey(), valueOf(key.getValue(), false)))
+                    .toList();
+            if (values.isEmpty()) {
+                into.unreadable(placeOf(lane), String.valueOf(why.getMessage()));
+            }
+            add(placeOf(lane), origin, values);
+        }
+        return true;
+    }
+
+    /** Nothing says which column such a key was for, so none gets a column's name. A record that is not JSON is given whole. */
+    private boolean addUnreadKeys(int lane, long position, StoreException why, Supplier<RawRecord> raw) {
+        if (!SettingAside.isBad(why)) {
+            return false;
+        }
+        RawRecord record = raw.get();
+        Map<String, Object> keys = keysOf(record);
+        List<KeptRows.Value> values = new ArrayList<>();
+        if (keys.isEmpty() && record.value() != null) {
+            values.add(new KeptRows.Value("", besideTheColumns("whole_record"), ByteBuffer.wrap(record.value())));
+        }
+        log.mapping().forEach(field -> keys.remove(field.name()));
+        keys.forEach((key, value) -> values.add(new KeptRows.Value("", besideTheColumns(key), valueOf(value, false))));
+        if (!values.isEmpty()) {
+            into.addUnread(new KeptRows.Kept(
+                    placeOf(lane), originOf(new Origin(log.name(), lane, position)), 0, 0, false, values));
+        }
+        return true;
+    }
+
+    private String besideTheColumns(String name) {
+        return table.schema().columns().stream()
+                        .anyMatch(column -> column.name().equalsIgnoreCase(name))
+                ? besideTheColumns(name + "_")
+                : name;
+    }
+
+    /** Those that have values. There are none unless the record is a JSON object. */
+    private static Map<String, Object> keysOf(RawRecord record) {
+        Map<String, Object> keys = new TreeMap<>();
+        parse(record.value() == null ? "{}" : new String(record.value(), UTF_8)).forEach((key, value) -> {
+            if (value != null && !key.equals(Stamp.KEY)) {
+                keys.put(key, value);
+            }
+        });
+        return keys;
+    }
+
+    private String placeOf(int lane) {
+        return log.name() + "/" + lane;
     }
 
     /**
@@ -103,7 +195,7 @@ record KeptRecords(Table table, Source log, LogStore store, List<FormerSource> f
             LaneVector from, LaneVector to, Projection columns, Function<Row, List<KeptRows.Value>> valuesOf) {
         LaneVector first = store.firstPositions(to.size());
         for (int lane = 0; lane < to.size(); lane++) {
-            String place = log.name() + "/" + lane;
+            String place = placeOf(lane);
             long start = Math.max(first.get(lane), lane < from.size() ? from.get(lane) : 0);
             try {
                 FittingRows.readEach(

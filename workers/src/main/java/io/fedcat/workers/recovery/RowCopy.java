@@ -1,7 +1,9 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.table.Edits;
 import io.fedcat.stores.row.Origin;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
@@ -10,12 +12,14 @@ import java.util.Optional;
  * One copy of a row, on its way through a comparison.
  *
  * @param group what the copies that are compared with each other have in common: an origin, or a key
+ * @param tableId of the table that had it. Dropped ones of the same name are exported too.
  * @param place see {@link io.fedcat.stores.KeptRows.Kept}, as for {@code token} and {@code restoredAt}
  * @param values as text, by their places in the {@link ExportColumns}. A column that the copy's writer did not have is absent.
  */
 record RowCopy(
         String group,
         Kind kind,
+        long tableId,
         Origin origin,
         String place,
         long token,
@@ -23,23 +27,40 @@ record RowCopy(
         Map<Integer, Optional<String>> values) {
     /** In each group, what the table shows comes first, and then the newest. */
     static final Comparator<RowCopy> ORDER = Comparator.comparing(RowCopy::group)
-            .thenComparing(copy -> copy.kind() != Kind.SHOWN)
+            .thenComparing(RowCopy::kind)
             .thenComparing(Comparator.comparingLong(RowCopy::token).reversed());
 
     enum Kind {
         SHOWN,
         KEPT,
-        DELETION
+        DELETION,
+        /** See {@link io.fedcat.stores.KeptRows#addUnread}. */
+        UNREAD
     }
 
-    /** Its text sorts as the origins do. */
+    /** Its text sorts as the origins do. All lanes of edits share their positions. */
     static String groupOf(Origin origin) {
         HexFormat hex = HexFormat.of();
-        return origin.source() + "/" + hex.toHexDigits(origin.lane()) + hex.toHexDigits(origin.position());
+        return origin.source() + "/" + hex.toHexDigits(origin.source().equals(Edits.SOURCE) ? 0 : origin.lane())
+                + hex.toHexDigits(origin.position());
     }
 
     RowCopy in(String otherGroup) {
-        return new RowCopy(otherGroup, kind, origin, place, token, restoredAt, values);
+        return new RowCopy(otherGroup, kind, tableId, origin, place, token, restoredAt, values);
+    }
+
+    RowCopy as(Kind otherKind) {
+        return new RowCopy(group, otherKind, tableId, origin, place, token, restoredAt, values);
+    }
+
+    RowCopy plus(RowCopy more) {
+        Map<Integer, Optional<String>> all = new HashMap<>(more.values);
+        all.putAll(values);
+        return new RowCopy(group, kind, tableId, origin, place, token, restoredAt, all);
+    }
+
+    boolean isOfAnEdit() {
+        return origin.source().equals(Edits.SOURCE);
     }
 
     Optional<String> value(int column) {

@@ -110,6 +110,7 @@ final class Spill implements AutoCloseable {
         public void writeEntry(RowCopy copy) throws IOException {
             out.write(KINDS.indexOf(copy.kind()));
             text(copy.group());
+            out.writeLong(copy.tableId());
             text(copy.origin().source());
             out.writeInt(copy.origin().lane());
             out.writeLong(copy.origin().position());
@@ -156,6 +157,7 @@ final class Spill implements AutoCloseable {
             return new RowCopy(
                     text(),
                     KINDS.get(kind),
+                    in.readLong(),
                     new Origin(text(), in.readInt(), in.readLong()),
                     text(),
                     in.readLong(),

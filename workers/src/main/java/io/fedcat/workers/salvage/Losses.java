@@ -31,18 +31,21 @@ import java.util.stream.IntStream;
  * @param floors for each of the logs that were looked at, the first position of each of its lanes that a table may still show
  * @param firsts for the same lanes, the first position that can still be read. It may be below the floor.
  * @param deadFiles those that are lost
+ * @param badRecords the files of them that are lost
  */
 public record Losses(
         Table table,
         Map<String, FileRemains> files,
         Map<String, LaneVector> floors,
         Map<String, LaneVector> firsts,
-        List<DeadFile> deadFiles) {
+        List<DeadFile> deadFiles,
+        List<String> badRecords) {
     static Losses find(WorkerContext context, Table table, Predicate<Source> wanted) {
         Map<String, FileRemains> files = new LinkedHashMap<>();
         Map<String, LaneVector> floors = new LinkedHashMap<>();
         Map<String, LaneVector> firsts = new LinkedHashMap<>();
         List<DeadFile> deadFiles = new ArrayList<>();
+        List<String> badRecords = new ArrayList<>();
         for (Source source : table.sources().stream().filter(wanted).toList()) {
             if (source.kind() == SourceKind.LOG) {
                 LogStore log = context.stores().log(table, source);
@@ -60,9 +63,11 @@ public record Losses(
                         .files(table, source)
                         .deadFiles()
                         .lost(source.files().edits()));
+                badRecords.addAll(
+                        context.stores().files(table, source).badRecords().lost());
             }
         }
-        return new Losses(table, files, floors, firsts, deadFiles);
+        return new Losses(table, files, floors, firsts, deadFiles, badRecords);
     }
 
     /** Reads what the logs should still have, since a log's own check looks only at the two ends of each lane. */
@@ -95,6 +100,7 @@ public record Losses(
         List<String> lines = new ArrayList<>();
         files.forEach((source, remains) ->
                 remains.lost().forEach(what -> lines.add("in '%s', %s".formatted(source, what))));
+        badRecords.forEach(name -> lines.add("the file of bad records %s is lost".formatted(name)));
         for (String log : floors.keySet()) {
             trimmed(log)
                     .forEach(range -> lines.add("lane %d of '%s' no longer has the positions %d to %d"

@@ -71,6 +71,11 @@ public final class TableSalvager {
             table.sources().stream().filter(named).forEach(source -> secure(table, source));
             ConfirmedRows.requireShown(context, table);
             Losses losses = Losses.find(context, table, named);
+            losses.badRecords()
+                    .forEach(name -> context.stores()
+                            .files(table, table.editStore().orElseThrow())
+                            .badRecords()
+                            .delete(name));
             List<Change> changes = new ArrayList<>();
             losses.floors().keySet().forEach(log -> changes.addAll(skipTrimmed(turns, losses, table.source(log))));
             losses.files().forEach((name, remains) -> {

@@ -12,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
@@ -161,6 +162,10 @@ public final class Quarantine {
         List<String> failures = new ArrayList<>();
         for (Source source : sources) {
             try {
+                if (holds(table.name()) && source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                    stores.requireMarker(table, source);
+                    stores.files(table, source).beginRestore(restoredAt, IssuedOrigins.by(table));
+                }
                 stores.takeOver(table, source, restoredAt);
             } catch (StoreException e) {
                 failures.add(notTakenOver(source, e));

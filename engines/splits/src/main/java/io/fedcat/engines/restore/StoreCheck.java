@@ -1,5 +1,6 @@
 package io.fedcat.engines.restore;
 
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.verify.Finding;
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.table.LaneVector;
@@ -12,6 +13,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,11 +65,25 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
     }
 
     private static StoreCheck ofRows(Stores stores, Table table, long backupVersion) {
-        return ofBounds(stores, table, backupVersion)
-                .lacking(Verifier.verify(stores, table, Verifier.LanesBegin.AT_THEIR_FIRST_ROW).findings().stream()
-                        .filter(finding -> finding.kind() == Finding.Kind.MISSING)
-                        .map(Finding::detail)
-                        .toList());
+        List<Finding> findings = Verifier.verify(stores, table, Verifier.LanesBegin.AT_THEIR_FIRST_ROW)
+                .findings();
+        List<String> missing = findings.stream()
+                .filter(finding -> finding.kind() == Finding.Kind.MISSING)
+                .map(Finding::detail)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (findings.stream().anyMatch(finding -> finding.kind() == Finding.Kind.MISFIT)) {
+            // The verifier reads a split only up to its first misfit.
+            for (Source source : table.sources()) {
+                try {
+                    if (source.kind() != SourceKind.FILES) {
+                        EveryRow.read(stores, TableScan.of(table), source);
+                    }
+                } catch (StoreException e) {
+                    missing.add("'%s' cannot be read: %s".formatted(source.name(), e.getMessage()));
+                }
+            }
+        }
+        return ofBounds(stores, table, backupVersion).lacking(missing);
     }
 
     /** Reads bounds and listings, and no row. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.bad;
 
+import io.fedcat.stores.error.MissingDataException;
 import java.util.List;
 
 /**
@@ -15,6 +16,20 @@ public interface BadRecordFiles {
     String write(long token, int count, byte[] records);
 
     List<String> names();
+
+    /** Those that were written and never {@linkplain #delete deleted}, and that the store's listing lacks. Deleting one gives it up. */
+    List<String> lost();
+
+    /** @throws MissingDataException if any is {@link #lost} */
+    default void requireAll() {
+        List<String> lost = lost();
+        if (!lost.isEmpty()) {
+            throw new MissingDataException(
+                    ("expected the file store to have %d more files of bad records, such as bad-records/%s; found that it lacks them."
+                                    + " Restore them from a copy. If there is none: fedcat salvage TABLE")
+                            .formatted(lost.size(), lost.get(0)));
+        }
+    }
 
     /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
     List<BadRecord> read(String name);

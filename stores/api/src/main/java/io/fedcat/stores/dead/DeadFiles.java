@@ -27,7 +27,4 @@ public interface DeadFiles {
 
     /** Those of these files that the store's listing lacks. */
     List<DeadFile> lost(Edits edits);
-
-    /** The origins in the files that a restore found. Some may be of edits that were never saved. */
-    DeadSet kept();
 }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.dead;
 
 import io.fedcat.model.table.Edits;
+import java.util.Map;
 
 /**
  * A file store's own evidence of the edits that the catalog has saved. Their files do not show that, and may be the only copy of rows,
@@ -27,4 +28,7 @@ public interface SavedEdits {
 
     /** The highest that have been noted since the table's last restore. */
     Counts counts();
+
+    /** By the first version of each restore that {@linkplain io.fedcat.stores.FileStore#beginRestore has said so}, what its backup had issued. */
+    Map<Long, IssuedOrigins> beginnings();
 }

@@ -183,6 +183,12 @@ public final class Projection {
         return new Projection(table, log, List.of(whole), List.of(WHOLE_RECORD));
     }
 
+    /** A key that no record has, so that a reader {@linkplain #asking asks} about each, and gives its bytes. */
+    public static Projection fittingNothing(Table table, Source log) {
+        Column absent = new Column(0, "fedcat-no-such-key", ColumnType.of(ColumnType.Kind.STRING), true);
+        return new Projection(table, log, List.of(absent), List.of(new Field(absent.id(), absent.name(), 0, true)));
+    }
+
     /** The same columns of a log, whose readers ask before they fail on a record. */
     public Projection asking(Undecodable whether) {
         return new Projection(this, whether);

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
@@ -15,6 +16,9 @@ final class DataFileCensus {
 
     /** The lengths by name, for each directory. A source that was relocated has files at its former locations too. */
     private final Map<String, Map<String, Long>> listed = new HashMap<>();
+
+    /** The data directories of those that have been asked whether they are there. */
+    private final Set<String> formerLocations = new HashSet<>();
 
     DataFileCensus(SupportsPrefixOperations io, Layout layout) {
         this.io = io;
@@ -39,6 +43,9 @@ final class DataFileCensus {
         Long length = lengthsIn(directoryOf(path)).get(Layout.nameOf(path));
         if (length != null && length != file.fileSizeInBytes()) {
             throw differs(file, length.toString());
+        }
+        if (length == null && !layout.isOwn(path) && formerLocations.add(directoryOf(path))) {
+            FormerLocation.requireThere(io, layout.around(directoryOf(path)));
         }
         return length != null;
     }

@@ -1,14 +1,23 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Edits;
+import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -16,7 +25,7 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /**
- * The files {@code edits/tTOKEN-RANDOM.RESTORE-EDITS-SET_ASIDE.crc32c-SUM.json}, each with the {@link Edits} of a cut.
+ * The files {@code edits/tTOKEN-RANDOM.RESTORE-EDITS-SET_ASIDE.crc32c-SUM.json}, each with the {@link Edits} of a cut, and {@code edits/tRESTORE-RANDOM.began.crc32c-SUM.json} with the {@link IssuedOrigins} of a backup.
  *
  * @param restoredAt that of the table
  */
@@ -24,6 +33,8 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
         implements SavedEdits {
     private static final Pattern NAME = Pattern.compile(
             "t(\\d{1,18})-\\p{XDigit}+\\.(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.crc32c-\\p{XDigit}{8}\\.json");
+
+    private static final String BEGAN = ".began";
 
     /** @param isEmpty as when its writer was killed. Its name counts all the same. */
     private record Note(String path, long token, long restoredAt, Counts counts, boolean isEmpty) {}
@@ -36,18 +47,67 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
             return;
         }
         admit.accept(token);
-        byte[] json = Json.write(shown);
-        String path = layout.newEditNote(
-                token, ".%s-%s-%s%s".formatted(restoredAt, counts.edits(), counts.setAside(), suffixOf(json)));
+        write(
+                token,
+                ".%s-%s-%s".formatted(restoredAt, counts.edits(), counts.setAside()),
+                shown,
+                earlier.stream().filter(note -> !note.counts.exceed(counts)).toList());
+    }
+
+    void noteBeginning(long restore, IssuedOrigins ofBackup) {
+        write(restore, BEGAN, ofBackup, List.of());
+    }
+
+    @Override
+    public Map<Long, IssuedOrigins> beginnings() {
+        Map<Long, IssuedOrigins> all = new TreeMap<>();
+        names().stream()
+                .filter(name -> name.contains(BEGAN))
+                .forEach(name -> read(layout.editNotes() + name, IssuedOrigins.class)
+                        .ifPresent(issued -> all.put(FileToken.of(name).orElse(0), issued)));
+        return all;
+    }
+
+    /** The last whole note of the catalog that was restored at this version. */
+    Optional<Edits> lastOf(long restore) {
+        return list().stream()
+                .filter(note -> note.restoredAt == restore)
+                .flatMap(note -> read(note.path, Edits.class).stream())
+                .max(Comparator.comparingLong(Edits::count));
+    }
+
+    /** Deletes those of the catalogs before a restore. */
+    void deleteBefore(long restore) {
+        list().stream().filter(note -> note.restoredAt < restore).forEach(note -> io.deleteFile(note.path));
+    }
+
+    private void write(long token, String infix, Object value, List<Note> replaced) {
+        byte[] json = Json.write(value);
+        String path = layout.newEditNote(token, infix + suffixOf(json));
         try {
             try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
                 out.write(json);
             }
-            earlier.stream().filter(note -> !note.counts.exceed(counts)).forEach(note -> io.deleteFile(note.path));
+            replaced.forEach(note -> io.deleteFile(note.path));
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
             throw new StoreException("could not write " + path, e);
         }
+    }
+
+    /** It is empty for a damaged note. What that would have vouched for is then in doubt. */
+    private <T> Optional<T> read(String path, Class<T> type) {
+        try (InputStream in = io.newInputFile(path).newStream()) {
+            byte[] json = new HeapBudget(path).readAll(in);
+            return path.endsWith(suffixOf(json)) ? Optional.of(Json.readReply(json, type)) : Optional.empty();
+        } catch (IOException | RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not read " + path, e);
+        }
+    }
+
+    private Set<String> names() {
+        return new DataFileCensus(io, layout).namesIn(layout.editNotes());
     }
 
     @Override
@@ -62,7 +122,9 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
 
     /** Deletes those of a source that has departed. */
     void delete(LongPredicate token) {
-        list().stream().filter(note -> token.test(note.token)).forEach(note -> io.deleteFile(note.path));
+        names().stream()
+                .filter(name -> FileToken.of(name).stream().anyMatch(token))
+                .forEach(name -> io.deleteFile(layout.editNotes() + name));
     }
 
     private List<Note> sinceRestore() {

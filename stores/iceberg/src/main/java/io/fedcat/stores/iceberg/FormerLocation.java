@@ -1,14 +1,16 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -23,19 +25,47 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  * vouches for such a place, so a file there is freed only if one of the store's own manifests names it.
  *
  * @param names of the data files there that those manifests name
+ * @param manifests the paths of those that name any
  */
-record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> names) {
+record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> names, Set<String> manifests) {
     static List<FormerLocation> namedBy(Stream<String> manifests, SupportsPrefixOperations io, Layout present) {
-        Map<String, Set<String>> byDirectory = new HashMap<>();
-        manifests.flatMap(manifest -> pathsIn(manifest, io).stream()).forEach(path -> {
+        Map<String, FormerLocation> byDirectory = new TreeMap<>();
+        manifests.forEach(manifest -> pathsIn(manifest, io).forEach(path -> {
             String directory = path.substring(0, path.lastIndexOf('/') + 1);
             if (!present.isOwn(path) && present.isDataDirectoryAnywhere(directory)) {
-                byDirectory.computeIfAbsent(directory, any -> new HashSet<>()).add(Layout.nameOf(path));
+                FormerLocation former = byDirectory.computeIfAbsent(
+                        directory,
+                        any -> new FormerLocation(io, present.around(directory), new HashSet<>(), new HashSet<>()));
+                former.names.add(Layout.nameOf(path));
+                former.manifests.add(manifest);
             }
-        });
-        return byDirectory.entrySet().stream()
-                .map(found -> new FormerLocation(io, present.around(found.getKey()), found.getValue()))
-                .toList();
+        }));
+        return List.copyOf(byDirectory.values());
+    }
+
+    /** It reads every manifest of the store. */
+    static List<FormerLocation> allOf(SupportsPrefixOperations io, Layout present) {
+        return namedBy(
+                new DataFileCensus(io, present)
+                        .namesIn(present.metadataDirectory()).stream()
+                                .filter(name -> name.endsWith(".avro"))
+                                .map(name -> present.metadataDirectory() + name),
+                io,
+                present);
+    }
+
+    /**
+     * The metadata stays at a former location, and no collector frees it. So a place without any is not that location.
+     *
+     * @throws MissingDataException if it has none, as an empty mount point has not
+     */
+    static void requireThere(SupportsPrefixOperations io, Layout former) {
+        if (new DataFileCensus(io, former).namesIn(former.metadataDirectory()).isEmpty()) {
+            throw new MissingDataException(
+                    ("expected the store's former location %s to have the table's older files; found none at all. Check that its volume is mounted."
+                                    + " If it is lost for good, create the empty file %slost")
+                            .formatted(former.root(), former.metadataDirectory()));
+        }
     }
 
     /**
@@ -72,5 +102,10 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
             // kept.
         }
         return paths;
+    }
+
+    /** As when a store was relocated to a link to itself. */
+    boolean isSamePlaceAs(Layout present) {
+        return new Location(layout.root()).isSameStore(new Location(present.root()));
     }
 }

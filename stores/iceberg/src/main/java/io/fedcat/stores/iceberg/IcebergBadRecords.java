@@ -11,16 +11,20 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Bad records lie in {@code bad-records/tTOKEN-RANDOM-COUNT.gz}. The format's own checksum guards them. */
+/** Bad records lie in {@code bad-records/tTOKEN-RANDOM-COUNT.gz}. The format's own checksum guards them. No cut names them, so each has a receipt, the empty file {@code metadata/bad-records-NAME}, by which its loss is noticed. */
 record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements BadRecordFiles {
+    private static final String RECEIPT = "bad-records-";
     private static final Pattern COUNT = Pattern.compile("-([0-9]{1,9})\\.gz$");
 
     @Override
@@ -36,6 +40,7 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
         if (!Arrays.equals(bytesOf(path), records)) {
             throw new StoreException("expected %s to hold what was written; found other bytes".formatted(path));
         }
+        EmptyFile.create(io, layout.inMetadata(RECEIPT + Layout.nameOf(path)));
         return Layout.nameOf(path);
     }
 
@@ -49,6 +54,25 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
     }
 
     @Override
+    public List<String> lost() {
+        Set<String> lost = receipts();
+        names().forEach(lost::remove);
+        if (!lost.isEmpty()) {
+            // They may have been deleted between the two listings.
+            lost.retainAll(receipts());
+        }
+        return List.copyOf(lost);
+    }
+
+    private Set<String> receipts() {
+        return new DataFileCensus(io, layout)
+                .namesIn(layout.metadataDirectory()).stream()
+                        .filter(name -> name.startsWith(RECEIPT))
+                        .map(name -> name.substring(RECEIPT.length()))
+                        .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
     public List<BadRecord> read(String name) {
         int count = Integer.parseInt(
                 COUNT.matcher(name).results().findFirst().orElseThrow().group(1));
@@ -59,6 +83,7 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
     @Override
     public void delete(String name) {
         try {
+            io.deleteFile(layout.metadataDirectory() + RECEIPT + name);
             io.deleteFile(layout.badRecords() + name);
         } catch (RuntimeException e) {
             throw new StoreException("could not delete " + layout.badRecords() + name, e);

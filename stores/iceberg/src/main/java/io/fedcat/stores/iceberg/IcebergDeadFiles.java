@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.stores.dead.DeadFiles;
@@ -16,14 +15,12 @@ import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .COUNT.crc32c-SUM.graves}. The catalog holds only their names. */
-record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit, LongSupplier keptBelow)
-        implements DeadFiles {
+record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements DeadFiles {
     private static final String ENDING = ".dead";
     private static final String GRAVES = ".graves";
     private static final Pattern COUNT_OF_GRAVES = Pattern.compile("\\.(\\d{1,9})\\.crc32c-");
@@ -91,7 +88,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         return origins;
     }
 
-    private DeadSet read(String path) {
+    DeadSet read(String path) {
         return read(path, ENDING, DeadSet::decode);
     }
 
@@ -122,22 +119,8 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         return edits.dead().stream().filter(file -> !census.has(pathOf(file))).toList();
     }
 
-    @Override
-    public DeadSet kept() {
-        long below = keptBelow.getAsLong();
-        return below == 0
-                ? DeadSet.NONE
-                : new DataFileCensus(io, layout)
-                        .namesIn(layout.metadataDirectory()).stream()
-                                .filter(name -> name.endsWith(ENDING)
-                                        && FileToken.of(name).orElse(below) < below)
-                                .map(name -> readIfWhole(layout.metadataDirectory() + name))
-                                .reduce(DeadSet.NONE, DeadSet::plus);
-    }
-
-    /** A writer that was killed may have left a part of a file. No commit can have named that. */
-    private DeadSet readIfWhole(String path) {
-        return path.endsWith(suffixOf(MetadataChecksum.ofFile(io, path), ENDING)) ? read(path) : DeadSet.NONE;
+    static boolean holdsOrigins(String name) {
+        return name.endsWith(ENDING);
     }
 
     String pathOf(DeadFile file) {

@@ -24,6 +24,8 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.IssuedOrigins;
+import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.dead.LiveCopy;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.dead.SavedEdits;
@@ -55,6 +57,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -81,6 +85,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class IcebergStore implements FileStore {
 
+    private static final System.Logger LOG = System.getLogger(IcebergStore.class.getName());
+
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -101,7 +107,7 @@ final class IcebergStore implements FileStore {
         this.fence = new RestoreFence(io, layout);
         this.cache = new IcebergCache(io, layout, tenancy.restoredAt());
         this.attachedFiles = new AttachedFiles(io, manifests);
-        this.deadFiles = new IcebergDeadFiles(io, layout, this::admit, this::keptBelow);
+        this.deadFiles = new IcebergDeadFiles(io, layout, this::admit);
         this.readBack = new ReadBack(io, layout);
         this.misread = new MisreadFiles(layout, true);
         this.confirmations = new Confirmations(io, layout);
@@ -231,6 +237,7 @@ final class IcebergStore implements FileStore {
         attempt("list", () -> {
             Stream.concat(folded.stream(), loose(bounds)).forEach(census::require);
             deadFiles.lost(bounds.edits(), census).forEach(deadFiles::read);
+            badRecords().requireAll();
             return census;
         });
     }
@@ -494,7 +501,7 @@ final class IcebergStore implements FileStore {
                 // An export needs them to tell which of the kept rows are dead.
                 editNotes.delete(mayGo);
             }
-            badRecords().names().stream()
+            Stream.concat(badRecords().names().stream(), badRecords().lost().stream())
                     .filter(name -> FileToken.of(name).stream().anyMatch(mayGo))
                     .forEach(badRecords()::delete);
             return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
@@ -538,6 +545,14 @@ final class IcebergStore implements FileStore {
         });
     }
 
+    @Override
+    public Map<Long, KeptDeaths> keptDeaths(long alsoBelow, BiConsumer<String, String> unreadable) {
+        return attempt(
+                "list",
+                () -> new KeptDeadFiles(deadFiles, editNotes, unreadable)
+                        .below(Math.max(Math.min(keptBelow(), tenancy.restoredAt()), alsoBelow)));
+    }
+
     /** The token below which files are kept, or will be once a restored table takes the store over. */
     private long keptBelow() {
         return Math.max(fence.keptBelow(), fence.highest() < tenancy.restoredAt() ? tenancy.restoredAt() : 0);
@@ -551,6 +566,9 @@ final class IcebergStore implements FileStore {
     @Override
     public void discardKept(long version) {
         attempt("discard in", () -> {
+            fence.admit(version);
+            atFormerLocations(former -> former.removeKeepMarks(version));
+            editNotes.deleteBefore(fence.highest());
             fence.removeKeepMarks(version);
             return version;
         });
@@ -588,6 +606,34 @@ final class IcebergStore implements FileStore {
             }
             return token;
         });
+    }
+
+    @Override
+    public void beginRestore(long token, IssuedOrigins ofBackup) {
+        attempt("fence", () -> {
+            if (fence.highest() < token) {
+                editNotes.noteBeginning(token, ofBackup);
+                atFormerLocations(former -> former.raiseWithoutMark(token));
+            }
+            return token;
+        });
+    }
+
+    /** One that is left out is never freed, which loses nothing. */
+    private void atFormerLocations(Consumer<RestoreFence> step) {
+        for (FormerLocation former : FormerLocation.allOf(io, layout)) {
+            try {
+                FormerLocation.requireThere(io, former.layout());
+                if (former.isOfTheCatalogOf(fence) && !former.isSamePlaceAs(layout)) {
+                    step.accept(new RestoreFence(io, former.layout()));
+                }
+            } catch (RuntimeException e) {
+                // Each FileIO has exceptions of its own.
+                LOG.log(
+                        System.Logger.Level.WARNING,
+                        "Could not reach " + former.layout().home() + ": " + e);
+            }
+        }
     }
 
     @Override

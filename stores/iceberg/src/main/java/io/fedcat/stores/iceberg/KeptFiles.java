@@ -34,12 +34,14 @@ record KeptFiles(SupportsPrefixOperations io, Layout layout) {
                 .filter(path -> path.endsWith(".avro"));
         for (FormerLocation former : FormerLocation.namedBy(manifests, io, layout)) {
             try {
+                FormerLocation.requireThere(io, former.layout());
                 listed(former.layout().dataDirectory(), isKept)
                         .filter(file -> former.names().contains(Layout.nameOf(file.location())))
                         .forEach(file -> files.put(Layout.nameOf(file.location()), file));
             } catch (RuntimeException e) {
                 // Each FileIO has exceptions of its own.
-                into.unreadable(former.layout().home(), "the store's former location cannot be listed: " + e);
+                into.unreadable(
+                        former.layout().home(), "the store's former location cannot be listed: " + e.getMessage());
             }
         }
         listed(layout.dataDirectory(), isKept).forEach(file -> files.put(Layout.nameOf(file.location()), file));

@@ -218,12 +218,20 @@ final class Layout {
         return plain.startsWith("/") ? Path.of(plain).toString() : location + "/" + plain;
     }
 
+    String inMetadata(String name) {
+        return pathToWrite("metadata", name);
+    }
+
     private String newFile(String directory, long token, String suffix) {
+        return pathToWrite(directory, newName(token, suffix));
+    }
+
+    private String pathToWrite(String directory, String name) {
         if (!created) {
             create(directories());
             created = true;
         }
-        return home + "/" + directory + "/" + newName(token, suffix);
+        return home + "/" + directory + "/" + name;
     }
 
     private static String newName(long token, String suffix) {

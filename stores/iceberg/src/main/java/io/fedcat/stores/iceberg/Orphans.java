@@ -53,36 +53,42 @@ final class Orphans {
             }
         }
         spare(retained);
+        if (retained.isEmpty() && keptBelow > 0) {
+            // They say which of the kept rows were deleted before the table was dropped.
+            suspects.keySet().removeIf(IcebergDeadFiles::holdsOrigins);
+        }
         // A mover's manifest lists files that a snapshot's lists too, unless the source departed before they were
         // folded.
         Stream<String> manifests = suspects.values().stream()
                 .map(FileInfo::location)
                 .filter(path -> path.endsWith(".avro") && (retained.isEmpty() || !Layout.isMoversManifest(path)));
         // These go first, since nothing leads to them once those manifests are gone.
-        long elsewhere = FormerLocation.namedBy(manifests, io, layout).stream()
-                .mapToLong(former -> new Orphans(io, layout)
-                        .deleteAt(former, asOf, token -> token >= keptBelow && hasEnded.test(token), retained))
-                .sum();
+        long elsewhere = 0;
+        for (FormerLocation former : FormerLocation.namedBy(manifests, io, layout)) {
+            try {
+                elsewhere += new Orphans(io, layout)
+                        .deleteAt(former, asOf, token -> token >= keptBelow && hasEnded.test(token), retained);
+            } catch (RuntimeException e) {
+                // The place may have been retired, which must not keep the present one from being collected.
+                LOG.log(
+                        System.Logger.Level.WARNING,
+                        "Could not free the files at " + former.layout().home() + ": " + e);
+                former.manifests().forEach(this::spare);
+            }
+        }
         return elsewhere + deleteSuspects(asOf, List.of(fence));
     }
 
     private long deleteAt(FormerLocation former, long asOf, LongPredicate mayGo, List<Retention.Store> retained) {
         RestoreFence fence = new RestoreFence(io, layout);
-        try {
-            if (!former.isOfTheCatalogOf(fence)) {
-                return 0;
-            }
-            former.files(mayGo).forEach(file -> suspects.put(Layout.nameOf(file.location()), file));
-            spare(retained);
-            long cached = retained.isEmpty() ? new IcebergCache(io, former.layout(), 0).deleteBelow(asOf) : 0;
-            return cached + deleteSuspects(asOf, List.of(fence, new RestoreFence(io, former.layout())));
-        } catch (RuntimeException e) {
-            // The place may have been retired, which must not keep the present one from being collected.
-            LOG.log(
-                    System.Logger.Level.WARNING,
-                    "Could not free the files at " + former.layout().home() + ": " + e);
+        FormerLocation.requireThere(io, former.layout());
+        if (!former.isOfTheCatalogOf(fence)) {
             return 0;
         }
+        former.files(mayGo).forEach(file -> suspects.put(Layout.nameOf(file.location()), file));
+        spare(retained);
+        long cached = retained.isEmpty() ? new IcebergCache(io, former.layout(), 0).deleteBelow(asOf) : 0;
+        return cached + deleteSuspects(asOf, List.of(fence, new RestoreFence(io, former.layout())));
     }
 
     private void spare(List<Retention.Store> retained) {

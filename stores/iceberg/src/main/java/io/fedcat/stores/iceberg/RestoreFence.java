@@ -90,4 +90,9 @@ record RestoreFence(SupportsPrefixOperations io, Layout layout) {
             throw new StoreException("could not write " + path, e);
         }
     }
+
+    /** For a former location, whose files the present one's mark keeps. */
+    void raiseWithoutMark(long token) {
+        write(layout.newFence(token));
+    }
 }

@@ -1,0 +1,34 @@
+package io.fedcat.stores.dead;
+
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.Origin;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * How far a table had numbered its own rows. A restored table goes on from there, so a later origin may name another row in each
+ * history. A log's positions are its producers', and the same in all.
+ *
+ * @param byRowStores the ends of their lanes
+ */
+public record IssuedOrigins(long byEdits, Map<String, LaneVector> byRowStores) {
+    public static IssuedOrigins by(Table table) {
+        Map<String, LaneVector> ends = new TreeMap<>();
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .forEach(rows -> ends.put(rows.name(), rows.lanes().end()));
+        return new IssuedOrigins(table.edits().written(), ends);
+    }
+
+    /** It is empty for a log, and for a row store that the table did not have. */
+    public Optional<Boolean> has(Origin origin) {
+        return origin.source().equals(Edits.SOURCE)
+                ? Optional.of(origin.position() < byEdits)
+                : Optional.ofNullable(byRowStores.get(origin.source()))
+                        .map(ends -> origin.lane() < ends.size() && origin.position() < ends.get(origin.lane()));
+    }
+}

@@ -1,0 +1,52 @@
+package io.fedcat.workers.recovery;
+
+import io.fedcat.workers.recovery.Comparison.Verdict;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the rows that a {@link Comparison} has found missing or deleted once more, beside the other rows of their key. */
+final class KeyVerdicts {
+    private final Comparison comparison;
+    private final boolean isKeyed;
+    private @Nullable RowCopy first;
+
+    /** Whether the key has a row that may have taken the place of those that died. */
+    private boolean livesOn;
+
+    KeyVerdicts(Comparison comparison, boolean isKeyed) {
+        this.comparison = comparison;
+        this.isKeyed = isKeyed;
+    }
+
+    /** Takes the copies, grouped by key, in {@link RowCopy#ORDER}. A row that the table shows gets no verdict. */
+    Optional<Verdict> next(RowCopy copy) {
+        if (first == null || !first.group().equals(copy.group())) {
+            first = copy;
+            livesOn = false;
+        }
+        if (copy.kind() == RowCopy.Kind.SHOWN) {
+            livesOn |= isKeyed && comparison.hasDied(copy) != Histories.Answer.YES;
+            return Optional.empty();
+        }
+        if (copy.kind() == RowCopy.Kind.DELETION) {
+            return Optional.of(livesOn ? Verdict.OTHER : Verdict.DELETED);
+        }
+        livesOn = true;
+        return Optional.of(isMissing(first, copy) ? Verdict.MISSING : Verdict.OTHER);
+    }
+
+    /**
+     * Only a keyed table makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. Nor is an
+     * older equal of the newest: a salvage may have given it up, after which it was added again. And an edit gives each version of a row a
+     * new origin, even if it is never saved.
+     */
+    private boolean isMissing(RowCopy newest, RowCopy copy) {
+        boolean cameTogether = copy.isOfAnEdit() && newest.token() == copy.token();
+        boolean isRepeated = !newest.origin().equals(copy.origin())
+                && (isKeyed
+                        || (newest.covers(copy) && !cameTogether)
+                        || comparison.isUnproved(newest)
+                        || comparison.isUnproved(copy));
+        return newest.kind() == RowCopy.Kind.KEPT && newest.restoredAt() == copy.restoredAt() && !isRepeated;
+    }
+}

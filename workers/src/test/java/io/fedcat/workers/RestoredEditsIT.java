@@ -1,0 +1,161 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.fixture.Exported;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.recovery.TableRecovery;
+import io.fedcat.workers.turn.Turn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an export says of the edits that a restore has undone. */
+class RestoredEditsIT extends OnOwnCatalog {
+    @Test
+    void aLostDeleteDoesNotReachTheRowsThatGetItsOriginsAgain() {
+        insert("old", 100, 101);
+        shipments.ingest(ROWS, 2);
+        backUp();
+        insert("lost", 102);
+        shipments.ingest(ROWS, 10);
+        delete(LongStream.rangeClosed(1, 102).filter(id -> id != 100).toArray());
+        restoreAndCheck();
+        insert("new", 108);
+        shipments.ingest(ROWS, 10);
+
+        Exported exported = export();
+        assertThat(rows(exported, "deleted")).containsExactly("1 loaded 1", "101 old");
+        assertThat(rows(exported, "missing")).isEmpty();
+    }
+
+    @Test
+    void aNewUpdateDoesNotReachTheLostRowsThatHadItsOrigins() {
+        backUp();
+        insert("lost", 2, 3);
+        restoreAndCheck();
+        insert("new", 8, 9);
+        update("paid", 8, 9);
+
+        assertThat(rows(export(), "missing")).containsExactly("2 lost", "3 lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everySavedRowIsMissingWhateverItsKey(boolean hasKey) {
+        if (!hasKey) {
+            useATableWithoutAKey();
+        }
+        backUp();
+        insert("pen", 2, 2);
+        insert("ink", 2);
+        restore();
+
+        assertThat(rows(export(), "missing")).containsExactly("2 ink", "2 pen", "2 pen");
+    }
+
+    @Test
+    void aDroppedTablesDeadRowsAreNotMissing() {
+        insert("old", 1, 2, 3, 4);
+        delete(1);
+        update("new", 2);
+        backUp();
+        restoreAndCheck();
+        delete(4);
+        shipments.drop();
+        awaitHorizon();
+        shipments.collect();
+
+        Exported exported = export();
+        assertThat(rows(exported, "missing")).containsExactly("2 new", "3 old");
+        assertThat(exported.counts().unreadable()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavedDeadFileThatIsLostOrDamagedMustBeGivenUpByName(boolean isLost) throws IOException {
+        insert("old", 1, 2);
+        backUp();
+        delete(1);
+        Path file = Volumes.filesIn(dir, "[.]dead$").get(0);
+        if (isLost) {
+            Files.delete(file);
+        } else {
+            Files.writeString(file, "damaged");
+        }
+        restoreAndCheck();
+
+        assertThat(export().counts().unreadable())
+                .containsOnlyKeys(file.getFileName().toString());
+        assertThatThrownBy(() -> Exported.recovery(shipments).discard(TableRecovery.GiveUp.NOTHING))
+                .hasMessageContaining("--give-up-unreadable");
+    }
+
+    @Test
+    void aDeleteThatMayNeverHaveBeenSavedIsOnlyInDoubt() {
+        insert("old", 1, 2);
+        backUp();
+        Table table = shipments.table();
+        try (Turn killed = Turn.await(shipments.context("editor"), FILES, ClaimKind.EDIT, LaneSet.NONE)) {
+            shipments
+                    .stores()
+                    .files(table, table.source(FILES))
+                    .deadFiles()
+                    .write(killed.token(), changes(null, 2).killed());
+        }
+        restoreAndCheck();
+
+        Exported exported = export();
+        assertThat(rows(exported, "deleted")).isEmpty();
+        assertThat(rows(exported, "other")).containsExactly("2 old");
+    }
+
+    @Test
+    void anUpdatedRowIsNotCalledDeleted() throws IOException {
+        shipments.ingest(ROWS, 3);
+        backUp();
+        update("paid", 1);
+        update("paid", 2);
+        delete(2);
+        restoreAndCheck();
+
+        Exported exported = export();
+        assertThat(rows(exported, "deleted")).containsExactly("2 loaded 2");
+        assertThat(rows(exported, "other")).containsExactly("1 loaded 1", "1 paid", "2 paid");
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(exported.counts()));
+        assertThat(export().counts().rows()).isZero();
+    }
+
+    @Test
+    void aKeyWhoseLaterRecordIsYetToBePublishedIsNotCalledDeleted() {
+        makeKeyed();
+        shipments.ingest(LOG, 2);
+        backUp();
+        append("{\"id\": 1, \"status\": \"later\"}");
+        shipments.ingest(LOG, 1);
+        delete(0);
+        restoreAndCheck();
+
+        assertThat(rows(export(), "deleted")).containsExactly("0 loaded 0");
+    }
+
+    private static List<String> rows(Exported exported, String verdict) {
+        return exported.rows(verdict).stream()
+                .map(row -> row.get("id") + " " + row.get("status"))
+                .sorted()
+                .toList();
+    }
+}
