@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
+import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
@@ -36,8 +37,10 @@ class InputFormatTest {
     }
 
     @Test
-    void aBlankLineIsANullIfThereIsOneColumn() {
-        assertThat(read(InputFormat.CSV, "a\nx\n\ny\n"))
+    void aBlankLineCanBeANullIfThereIsOneColumn() {
+        String text = "a\nx\n\ny\n";
+        assertThatThrownBy(() -> read(InputFormat.CSV, text)).hasMessageContainingAll("in line 3", "--empty-rows");
+        assertThat(InputFormat.CSV.rows(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvRecords.EmptyRows.KEEP))
                 .<Object>extracting(row -> row.get("a"))
                 .containsExactly("x", null, "y");
     }

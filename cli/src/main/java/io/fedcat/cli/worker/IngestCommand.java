@@ -3,6 +3,7 @@ package io.fedcat.cli.worker;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.Text;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -12,29 +13,28 @@ import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Batches;
 import io.fedcat.workers.ingest.ResumableIngest;
+import io.fedcat.workers.input.FileFormat;
+import io.fedcat.workers.input.FileRows;
+import io.fedcat.workers.input.FoundFile;
 import io.fedcat.workers.input.InputFormat;
-import io.fedcat.workers.input.ParquetInput;
+import io.fedcat.workers.input.InputPaths;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "ingest", description = "Add rows from JSON lines, CSV or Parquet. They are visible when it ends.")
 public final class IngestCommand extends StoreCommand {
-    enum Format {
-        JSON,
-        CSV,
-        PARQUET
-    }
-
     record Ingested(String source, long rows) {}
 
     @Parameters(
@@ -42,15 +42,18 @@ public final class IngestCommand extends StoreCommand {
             arity = "0..1",
             paramLabel = "FILE",
             description =
-                    "Values go by column name, which CSV gives in its first line. Parquet may be a directory of files. Default: standard input.")
+                    "Values go by column name, which CSV gives in its first line. It may be a directory of files. Default: standard input.")
     Path file = Path.of("-");
 
     @Option(
             names = "--format",
             paramLabel = "json|csv|parquet",
-            description = "Default: csv for *.csv, parquet for *.parquet and directories, and otherwise json.")
+            description = "Default: as a file's name ends, and otherwise json, or parquet in a directory.")
     @Nullable
-    Format format;
+    FileFormat format;
+
+    @Mixin
+    EmptyRowsOption emptyRows = new EmptyRowsOption();
 
     @Option(
             names = "--source",
@@ -86,39 +89,40 @@ public final class IngestCommand extends StoreCommand {
 
     @Override
     void run(WorkerContext context) throws IOException {
-        Format chosen = format == null ? formatByName() : format;
-        if (chosen != Format.PARQUET) {
-            try (InputStream input = open(file)) {
+        Schema schema = now().schema();
+        FileFormat otherwise = Files.isDirectory(file) ? FileFormat.PARQUET : FileFormat.JSON;
+        Function<Path, FileFormat> formats =
+                path -> format == null ? FileFormat.byName(path).orElse(otherwise) : format;
+        if (Files.isRegularFile(file) || Files.isDirectory(file)) {
+            List<FoundFile> files = InputPaths.filesOf(List.of(file), schema, Integer.MAX_VALUE);
+            try (FileRows rows = new FileRows(files, formats, emptyRows.chosen, schema)) {
+                ingest(context, file.toRealPath(), () -> rows);
+            }
+        } else if (formats.apply(file) != FileFormat.PARQUET) {
+            try (InputStream input = FileFormat.decompressed(file, open(file))) {
                 ingest(
                         context,
-                        () -> (chosen == Format.CSV ? InputFormat.CSV : InputFormat.JSON_LINES)
-                                .rows(input)
+                        null,
+                        () -> InputFormat.of(formats.apply(file))
+                                .rows(input, emptyRows.chosen)
                                 .iterator());
             }
-        } else if (Files.isRegularFile(file) || Files.isDirectory(file)) {
-            ingestParquet(context, file);
         } else {
             // Parquet is read from its end, which a pipe cannot give.
             Path directory = TemporaryDirectories.create("ingest");
-            try {
-                ingestParquet(context, seekable(file, directory.resolve("input")));
+            try (FileRows rows = FileRows.ofParquet(seekable(file, directory.resolve("input")), schema)) {
+                ingest(context, null, () -> rows);
             } finally {
                 Disk.deleteTree(directory);
             }
         }
     }
 
-    private void ingestParquet(WorkerContext context, Path path) throws IOException {
-        try (ParquetInput rows = new ParquetInput(path)) {
-            ingest(context, () -> rows);
-        }
-    }
-
-    private void ingest(WorkerContext context, Supplier<Iterator<Map<String, ?>>> input) {
+    private void ingest(WorkerContext context, @Nullable Path from, Supplier<Iterator<Map<String, ?>>> input) {
         Table now = now();
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
         ResumableIngest ingest =
-                new ResumableIngest(context, into, new ResumableIngest.Options(id, forget), startedAtNanos);
+                new ResumableIngest(context, into, new ResumableIngest.Options(id, forget, from), startedAtNanos);
         try {
             Iterator<Map<String, ?>> rows = input.get();
             long skipped = 0;
@@ -155,14 +159,6 @@ public final class IngestCommand extends StoreCommand {
                 new Ingested(into, ingest.rowsDone()),
                 "Ingested %s into '%s' of %s.".formatted(Text.count(ingest.rowsDone(), "row"), into, now.name()));
         return !out().checkError();
-    }
-
-    private Format formatByName() {
-        String name = file.toString().toLowerCase(Locale.ROOT);
-        if (name.endsWith(".parquet") || Files.isDirectory(file)) {
-            return Format.PARQUET;
-        }
-        return name.endsWith(".csv") ? Format.CSV : Format.JSON;
     }
 
     private static String firstWithLanes(Table table) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +53,15 @@ public final class LoadCommand extends StoreCommand {
             description = "Leave out this column of the files.")
     List<String> ignored = new ArrayList<>();
 
+    @Option(
+            names = "--copies",
+            paramLabel = "skip|load",
+            description = "What to do with a new file that equals a loaded one beside it. Default: refuse it.")
+    Load.Copies equalFiles = Load.Copies.REFUSE;
+
+    @Mixin
+    EmptyRowsOption emptyRows = new EmptyRowsOption();
+
     @Override
     StoreSettings storeSettings() {
         return personalStoreSettings();
@@ -59,19 +69,21 @@ public final class LoadCommand extends StoreCommand {
 
     @Override
     void run(WorkerContext context) throws IOException {
-        Load load = new Load(context, new Load.Options(format, again, ignored));
+        Load load = new Load(context, new Load.Options(format, again, ignored, emptyRows.chosen, equalFiles));
         Path copies = TemporaryDirectories.create("input");
         Load.Result result;
         try (ProgressBar bar = new ProgressBar(err())) {
             List<Path> files = new ArrayList<>();
+            List<Path> fromPipes = new ArrayList<>();
             for (Path path : paths) {
                 if (!Files.exists(path) && path.toString().matches("\\w+:/.*")) {
                     throw ExitCode.USAGE.failure(
                             "expected local files; found a URL. Copy them here, or mount their bucket");
                 }
-                files.add(seekable(path, copies.resolve("input-" + (files.size() + 1))));
+                Path file = seekable(path, copies.resolve("input-" + (fromPipes.size() + 1)));
+                (file.equals(path) ? files : fromPipes).add(file);
             }
-            result = load.run(files, bar::show);
+            result = load.run(files, fromPipes, bar::show);
         } catch (RuntimeException e) {
             if (load.rowsDone() > 0 || e instanceof UnknownOutcomeException) {
                 note(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
+import io.fedcat.workers.input.CsvRecords;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
 import java.io.PrintWriter;
@@ -49,7 +50,7 @@ class RoundTripTest {
                 .print(Collections.nCopies(2, Collections.nCopies(width, cell.value)), true);
 
         List<Map<String, ?>> rows = (csv ? InputFormat.CSV : InputFormat.JSON_LINES)
-                .rows(new ByteArrayInputStream(printed.toString().getBytes(UTF_8)))
+                .rows(new ByteArrayInputStream(printed.toString().getBytes(UTF_8)), CsvRecords.EmptyRows.KEEP)
                 .toList();
 
         assertThat(rows).hasSize(2);

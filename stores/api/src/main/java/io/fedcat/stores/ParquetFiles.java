@@ -35,12 +35,15 @@ public interface ParquetFiles {
      * @param end the byte at which its pages end
      * @param decodedBytes roughly what its rows take as batches
      */
-    record Group(long end, long decodedBytes) {}
+    record Group(long end, long rows, long decodedBytes) {}
 
     /** Any writer's file, whose row groups any threads may read side by side. It keeps nothing open. */
     interface Groups {
         /** The names of its columns. */
         List<String> names();
+
+        /** What its writer has noted in its footer. */
+        Map<String, String> keys();
 
         List<Group> all();
 

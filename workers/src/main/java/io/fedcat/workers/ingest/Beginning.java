@@ -1,6 +1,8 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.codec.Omittable;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How an ingest began, by which its repeat finds it. It never changes.
@@ -11,6 +13,7 @@ import io.fedcat.model.codec.Omittable;
  * @param skipped how many rows of the input came before the first batch
  * @param forgot whether the run first forgot an earlier note of the same id
  * @param digests of the first batch
+ * @param path of the input, if it has one, from format level 14 on
  */
 record Beginning(
         String id,
@@ -19,4 +22,12 @@ record Beginning(
         @Omittable long skipped,
         @Omittable boolean forgot,
         Digests digests,
-        Samples samples) {}
+        Samples samples,
+        @Omittable @Nullable String path) {
+    /** Whether its input was that one, lay in it or held it. */
+    boolean isFrom(@Nullable Path other) {
+        return path != null
+                && other != null
+                && ((path + "/").startsWith(other + "/") || (other + "/").startsWith(path + "/"));
+    }
+}

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Inbox;
+import io.fedcat.workers.load.LoadHistory;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.TableClient;
 import java.util.HashSet;
@@ -28,6 +29,11 @@ record Forgetting(WorkerContext context, String source) {
         Note note = held.map(HeldNote::note).orElse(notes.note(id));
         if (held.isEmpty() && note.tag() != 0 && id.startsWith(Inbox.NOTE_PREFIX)) {
             throw ErrorCode.MALFORMED.exception("expected the id of an ingest's note; found an inbox's, '%s'", id);
+        }
+        if (held.isEmpty() && note.tag() != 0 && id.equals(LoadHistory.ID)) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the id of an ingest's note; found '%s', which lists the files that were loaded. To load them once more, use 'fedcat load --again NAME'",
+                    id);
         }
         Table table = new TableClient(context).table();
         String target = held.map(found -> found.says().target().source()).orElse(source);

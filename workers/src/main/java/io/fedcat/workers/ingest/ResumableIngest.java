@@ -7,6 +7,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.TableClient;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,18 @@ public final class ResumableIngest {
     /**
      * @param name of the note. Without one, the note is found by the input's first batch.
      * @param forget the id of a note to give up first
+     * @param path the input's file or directory, without links. While an ingest from there is unfinished, other rows from there are refused.
      */
-    public record Options(@Nullable String name, @Nullable String forget) {
+    public record Options(
+            @Nullable String name,
+            @Nullable String forget,
+            @Nullable Path path) {
         public static final Options NONE = new Options(null, null);
+
+        /** For an input that is no file. */
+        public Options(@Nullable String name, @Nullable String forget) {
+            this(name, forget, null);
+        }
     }
 
     public ResumableIngest(WorkerContext context, String source, Options options) {
@@ -85,7 +95,7 @@ public final class ResumableIngest {
         try (BatchWriter opened = new BatchWriter(
                 context,
                 source,
-                new Start(context, source, options.name(), input, startedAtNanos).takeNote(options.forget()))) {
+                new Start(context, source, options, input, startedAtNanos).takeNote(options.forget()))) {
             writer = opened;
             resume(input, opened);
             while (input.hasMore()) {

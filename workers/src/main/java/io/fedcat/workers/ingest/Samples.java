@@ -1,15 +1,20 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.workers.input.ColumnValues;
+import io.fedcat.workers.input.TypedValue;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,15 +28,25 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
     private static final int ROWS = 8;
     private static final int COLUMNS = 64;
 
-    static Samples of(Batch batch, Schema schema) {
+    /** The text of a value that is hashed. A note does not say which it has. */
+    enum Spelling {
+        /** As its column gets it, so that a tool which mends one row may spell the others anew. */
+        FITTED,
+        /** As below format level 14. */
+        GIVEN,
+        /** As the releases of those levels read CSV with a space after each comma. */
+        SPACED
+    }
+
+    static Samples of(Batch batch, Schema schema, Spelling spelling) {
         List<Column> columns = schema.columns().stream().limit(COLUMNS).toList();
-        List<String> names = namesOf(columns);
+        Map<String, Column> names = byName(columns);
         int size = batch.rows().size();
         int count = Math.min(ROWS, size);
         return new Samples(
                 columns.stream().map(Column::id).toList(),
                 IntStream.range(0, count)
-                        .mapToObj(i -> hashes(batch.rows().get((int) ((long) i * size / count)), names))
+                        .mapToObj(i -> hashes(batch.rows().get((int) ((long) i * size / count)), names, spelling))
                         .toList());
     }
 
@@ -39,55 +54,86 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
     static final class Comparison {
         private final Batch batch;
         private final Map<Integer, Column> columnsById;
-        private final Map<List<String>, Set<Long>> rowsByColumns = new HashMap<>();
+        private final Map<List<Column>, Set<Long>> rowsByColumns = new HashMap<>();
 
         Comparison(Batch batch, Schema schema) {
             this.batch = batch;
             this.columnsById = schema.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
         }
 
-        /** Whether at least half of the samples are rows of the batch, in all the columns that still exist. */
+        /** Whether at least half of the samples are rows of the batch, in all the columns that still exist and that they have values for. */
         boolean isSimilarTo(Samples samples) {
-            List<Integer> places = IntStream.range(0, samples.columns.size())
+            List<List<Integer>> whole = samples.rows.stream()
+                    .filter(row -> row.size() == samples.columns.size())
+                    .toList();
+            List<Integer> existing = IntStream.range(0, samples.columns.size())
                     .filter(place -> columnsById.containsKey(samples.columns.get(place)))
                     .boxed()
                     .toList();
+            List<Integer> filled = existing.stream()
+                    .filter(place -> whole.stream().anyMatch(row -> row.get(place) != 0))
+                    .toList();
+            List<Integer> places = filled.isEmpty() ? existing : filled;
             if (places.isEmpty()) {
                 return false;
             }
             Set<Long> present = rowsByColumns.computeIfAbsent(
-                    namesOf(places.stream()
+                    places.stream()
                             .map(samples.columns::get)
                             .map(columnsById::get)
-                            .toList()),
-                    names -> batch.rows().stream()
-                            .map(row -> combined(hashes(row, names)))
-                            .collect(Collectors.toSet()));
-            long found = samples.rows.stream()
-                    .filter(row -> row.size() == samples.columns.size())
+                            .toList(),
+                    this::rowsIn);
+            long found = whole.stream()
                     .filter(row -> present.contains(
                             combined(places.stream().map(row::get).toList())))
                     .count();
             return found > 0 && 2 * found >= samples.rows.size();
         }
+
+        private Set<Long> rowsIn(List<Column> columns) {
+            Map<String, Column> names = byName(columns);
+            return Stream.of(Spelling.values())
+                    .flatMap(spelling -> batch.rows().stream().map(row -> combined(hashes(row, names, spelling))))
+                    .collect(Collectors.toSet());
+        }
     }
 
-    private static List<String> namesOf(List<Column> columns) {
-        return columns.stream()
-                .map(column -> column.name().toLowerCase(Locale.ROOT))
+    private static Map<String, Column> byName(List<Column> columns) {
+        Map<String, Column> byName = new LinkedHashMap<>();
+        columns.forEach(column -> byName.put(column.name().toLowerCase(Locale.ROOT), column));
+        return byName;
+    }
+
+    private static List<Integer> hashes(Map<String, ?> row, Map<String, Column> columns, Spelling spelling) {
+        Map<Integer, Integer> byId = new HashMap<>();
+        boolean isFirst = true;
+        for (Map.Entry<String, ?> field : row.entrySet()) {
+            Column column = columns.get(field.getKey().toLowerCase(Locale.ROOT));
+            Object value = field.getValue();
+            if (spelling == Spelling.SPACED && !isFirst) {
+                value = " " + (value instanceof String text ? text : "");
+            }
+            isFirst = false;
+            if (column != null && value != null) {
+                CRC32C hash = new CRC32C();
+                hash.update(("=" + Input.textOf(spelling == Spelling.FITTED ? fitted(value, column) : value))
+                        .getBytes(StandardCharsets.UTF_8));
+                byId.put(column.id(), (int) hash.getValue());
+            }
+        }
+        return columns.values().stream()
+                .map(column -> byId.getOrDefault(column.id(), 0))
                 .toList();
     }
 
-    private static List<Integer> hashes(Map<String, ?> row, List<String> names) {
-        Map<String, Integer> byName = new HashMap<>();
-        row.forEach((name, value) -> {
-            if (value != null) {
-                CRC32C hash = new CRC32C();
-                hash.update(("=" + Input.textOf(value)).getBytes(StandardCharsets.UTF_8));
-                byName.put(name.toLowerCase(Locale.ROOT), (int) hash.getValue());
-            }
-        });
-        return names.stream().map(name -> byName.getOrDefault(name, 0)).toList();
+    /** A double counts only as far as a float does, since its column may have been one. */
+    private static Object fitted(Object value, Column column) {
+        try {
+            Object fitted = ColumnValues.fit(value, column);
+            return new TypedValue(fitted instanceof Double number ? Float.valueOf(number.floatValue()) : fitted);
+        } catch (CatalogException refusedLater) {
+            return value;
+        }
     }
 
     private static long combined(List<Integer> hashes) {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
@@ -7,6 +8,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,21 +32,20 @@ final class Start {
     private final WorkerContext context;
     private final String source;
     private final @Nullable String name;
+    private final @Nullable Path path;
     private final Input input;
     private final long startedAtNanos;
     private final Table table;
     private final Samples.Comparison comparison;
     private final Copies copies;
 
-    /**
-     * @param name of the note, if the user has chosen one
-     * @param input with its first batch read
-     */
-    Start(WorkerContext context, String source, @Nullable String name, Input input, long startedAtNanos) {
+    /** @param input with its first batch read */
+    Start(WorkerContext context, String source, ResumableIngest.Options options, Input input, long startedAtNanos) {
         this.startedAtNanos = startedAtNanos;
         this.context = context;
         this.source = source;
-        this.name = name;
+        this.name = options.name();
+        this.path = options.path();
         this.input = input;
         this.table = new TableClient(context).table();
         this.comparison = new Samples.Comparison(input.batch(), table.schema());
@@ -72,7 +73,10 @@ final class Start {
         }
         // From here on the run always has a note, which its replacement would take over.
         HeldNote own = begin(notes, same == null ? freeNote(notes) : same.note(), forget);
-        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held))) {
+        for (HeldNote similar : abandoned(
+                notes,
+                says -> !isSame(says.beginning())
+                        && isSimilar(says.beginning(), says.target().source()))) {
             try {
                 HeldNote settled = takeOver(similar, notes);
                 if (!settled.says().wroteNothing()) {
@@ -101,8 +105,11 @@ final class Start {
                 : earlier.id().equals(name);
     }
 
-    private boolean isSimilar(Beginning earlier) {
-        return name == null && !earlier.named() && comparison.isSimilarTo(earlier.samples());
+    /** The same command may bring the same rows in another order, as when a mended file has a new name. */
+    private boolean isSimilar(Beginning earlier, String itsSource) {
+        return name == null
+                && !earlier.named()
+                && ((earlier.isFrom(path) && itsSource.equals(source)) || comparison.isSimilarTo(earlier.samples()));
     }
 
     private HeldNote takeOver(HeldNote earlier, IngestNotes notes) {
@@ -133,10 +140,9 @@ final class Start {
      * Watches notes for as long as a claim lasts, and returns those whose runs show no sign of life. A run that is alive is
      * another job's, and no earlier attempt of this one.
      */
-    private List<HeldNote> abandoned(IngestNotes notes, Predicate<Beginning> which) {
-        List<HeldNote> watched = notes.all().stream()
-                .filter(held -> which.test(held.says().beginning()))
-                .toList();
+    private List<HeldNote> abandoned(IngestNotes notes, Predicate<IngestNote> which) {
+        List<HeldNote> watched =
+                notes.all().stream().filter(held -> which.test(held.says())).toList();
         Patience patience = new Patience(context.claimTtl());
         while (!watched.isEmpty() && patience.pause()) {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
@@ -187,7 +193,7 @@ final class Start {
         for (Copies.Copy copy : copies.read()) {
             Beginning earlier = copy.beginning();
             boolean restored = earlier.restoredAt() != notes.restoredAt();
-            if ((restored || copy.tableId() != table.id()) && (isSame(earlier) || isSimilar(earlier))) {
+            if ((restored || copy.tableId() != table.id()) && (isSame(earlier) || isSimilar(earlier, source))) {
                 showAllRowsOf(earlier.id(), source, null);
                 throw Refusals.allInDoubt(earlier, restored ? Refusals.RESTORED : Refusals.CREATED_AGAIN);
             }
@@ -196,6 +202,8 @@ final class Start {
         if (note.tag() == 0 && notes.all().size() >= MOST_NOTES) {
             makeRoom();
         }
+        // An earlier release could neither read the path nor compare such samples.
+        boolean isLevel14 = new TableClient(context).level().has(FormatLevel.LEVEL_14);
         Beginning beginning = new Beginning(
                 id,
                 name != null,
@@ -203,7 +211,8 @@ final class Start {
                 input.skipped(),
                 id.equals(forgotten),
                 input.digests(),
-                Samples.of(input.batch(), table.schema()));
+                Samples.of(input.batch(), table.schema(), isLevel14 ? Samples.Spelling.FITTED : Samples.Spelling.GIVEN),
+                isLevel14 && path != null ? path.toString() : null);
         IngestNote says = new IngestNote(
                 beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
         return new HeldNote(note.begin(says, startedAtNanos), says);

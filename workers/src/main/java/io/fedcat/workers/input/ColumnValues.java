@@ -6,7 +6,6 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.RowLength;
-import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -101,11 +100,7 @@ public final class ColumnValues {
         try {
             return value instanceof TypedValue typed
                     ? typed.fit(column.type())
-                    : NestedValues.fit(
-                            value,
-                            column.type(),
-                            NestedValues.OtherFields.REFUSED,
-                            (scalar, type) -> Values.fit(Spellings.usual(scalar, type), type));
+                    : NestedValues.fit(value, column.type(), NestedValues.OtherFields.REFUSED, Spellings::fit);
         } catch (IllegalArgumentException e) {
             throw ErrorCode.MALFORMED.exception(
                     "in column '%s', %s%s",

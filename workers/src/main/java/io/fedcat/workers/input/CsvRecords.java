@@ -11,10 +11,11 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +27,36 @@ public final class CsvRecords {
             .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
             .build();
 
+    /** What a line without any value means. A spreadsheet writes one for an empty row, and a database for a row of nulls. */
+    public enum EmptyRows {
+        REFUSE,
+        SKIP,
+        KEEP
+    }
+
+    /**
+     * @param names there are none if the input is blank
+     * @param isSpaced whether a space follows each of its commas. The spaces around fields are then no part of them, unless they are in quotes.
+     */
+    public record Header(List<String> names, boolean isSpaced) {}
+
     private final CsvParser parser;
+    private final EmptyRows emptyRows;
     private final LongSupplier linesBefore;
     private final List<@Nullable String> fields = new ArrayList<>();
-    private List<String> names;
+    private Header header = new Header(List.of(), false);
     private int line;
 
-    private CsvRecords(Reader text, List<String> names, LongSupplier linesBefore) throws IOException {
+    private CsvRecords(Reader text, EmptyRows emptyRows, LongSupplier linesBefore) throws IOException {
         this.parser = CSV.createParser(text);
-        this.names = names;
+        this.emptyRows = emptyRows;
         this.linesBefore = linesBefore;
     }
 
     /** Reads the header. */
-    public static CsvRecords fromStart(InputStream input) {
+    public static CsvRecords fromStart(InputStream input, EmptyRows emptyRows) {
         try {
-            CsvRecords records = new CsvRecords(InputFormat.strictUtf8(input), List.of(), () -> 0);
+            CsvRecords records = new CsvRecords(InputFormat.strictUtf8(input), emptyRows, () -> 0);
             records.readHeader();
             return records;
         } catch (IOException e) {
@@ -53,26 +68,33 @@ public final class CsvRecords {
      * @param input begins with a record
      * @param linesBefore is asked only for a message
      */
-    public static CsvRecords afterHeader(InputStream input, List<String> names, LongSupplier linesBefore)
-            throws IOException {
-        return new CsvRecords(new InputStreamReader(input, UTF_8.newDecoder()), names, linesBefore);
+    public static CsvRecords afterHeader(
+            InputStream input, Header header, EmptyRows emptyRows, LongSupplier linesBefore) throws IOException {
+        CsvRecords records = new CsvRecords(new InputStreamReader(input, UTF_8.newDecoder()), emptyRows, linesBefore);
+        records.follow(header);
+        return records;
     }
 
-    /** There are none if the input is blank. */
-    public List<String> names() {
-        return names;
+    public Header header() {
+        return header;
     }
 
     /** Goes to the next record, if there is one. Blank lines are skipped here: Jackson's own way also strips the spaces that a row begins with. */
     public boolean advance() {
+        int width = header.names().size();
         while (readFields()) {
-            // With one column, a blank line is a null.
-            if (fields.size() == names.size()) {
+            if (fields.size() != width) {
+                if (!isBlank()) {
+                    throw InputFormat.malformed(line(), "expected %d fields; found %d".formatted(width, fields.size()));
+                }
+            } else if (emptyRows == EmptyRows.KEEP
+                    || fields.get(0) != null
+                    || fields.stream().anyMatch(Objects::nonNull)) {
                 return true;
-            }
-            if (!isBlank()) {
+            } else if (emptyRows == EmptyRows.REFUSE) {
                 throw InputFormat.malformed(
-                        line(), "expected %d fields; found %d".formatted(names.size(), fields.size()));
+                        line(),
+                        "expected a value; found an empty row. Add --empty-rows skip to leave such rows out, or --empty-rows keep if they are rows of nulls");
             }
         }
         return false;
@@ -88,7 +110,8 @@ public final class CsvRecords {
     }
 
     Map<String, ?> byName() {
-        Map<String, @Nullable String> row = new HashMap<>();
+        List<String> names = header.names();
+        Map<String, @Nullable String> row = new LinkedHashMap<>();
         for (int i = 0; i < names.size(); i++) {
             row.put(names.get(i), fields.get(i));
         }
@@ -101,8 +124,9 @@ public final class CsvRecords {
                 return;
             }
         } while (isBlank());
-        List<String> found =
-                fields.stream().map(name -> name == null ? "" : name.strip()).toList();
+        List<String> found = fields.stream()
+                .map(name -> name == null ? "" : name.strip().replaceFirst("^\"(.*)\"$", "$1"))
+                .toList();
         if (found.size() == 1 && OTHER_SEPARATOR.matcher(found.get(0)).find()) {
             throw InputFormat.malformed(
                     line(),
@@ -111,7 +135,15 @@ public final class CsvRecords {
         if (found.contains("") || new HashSet<>(found).size() < found.size()) {
             throw InputFormat.malformed(line(), "expected a name of its own for each column; found " + found);
         }
-        names = found;
+        follow(new Header(
+                found,
+                found.size() > 1 && fields.stream().skip(1).allMatch(name -> name != null && name.startsWith(" "))));
+    }
+
+    private void follow(Header found) {
+        header = found;
+        int trimming = CsvParser.Feature.TRIM_SPACES.getMask();
+        parser.overrideFormatFeatures(found.isSpaced() ? trimming : 0, trimming);
     }
 
     private boolean readFields() {

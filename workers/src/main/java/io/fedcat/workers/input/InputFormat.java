@@ -45,12 +45,22 @@ public enum InputFormat {
             .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
             .build();
 
+    /** @param text is not Parquet */
+    public static InputFormat of(FileFormat text) {
+        return text == FileFormat.CSV ? CSV : JSON_LINES;
+    }
+
+    /** As the other {@code rows}. It refuses a line of CSV without any value. */
+    public Stream<Map<String, ?>> rows(InputStream input) {
+        return rows(input, CsvRecords.EmptyRows.REFUSE);
+    }
+
     /** Each row's values by column name. The stream throws {@link CatalogException}, naming the line, on bad syntax. */
     @SuppressWarnings("unchecked") // JSON names its values with strings.
-    public Stream<Map<String, ?>> rows(InputStream input) {
+    public Stream<Map<String, ?>> rows(InputStream input, CsvRecords.EmptyRows emptyRows) {
         return switch (this) {
             case JSON_LINES -> jsonLines(input, Map.class).map(row -> (Map<String, ?>) row);
-            case CSV -> csv(input);
+            case CSV -> csv(CsvRecords.fromStart(input, emptyRows));
         };
     }
 
@@ -69,8 +79,7 @@ public enum InputFormat {
         }
     }
 
-    private static Stream<Map<String, ?>> csv(InputStream input) {
-        CsvRecords records = CsvRecords.fromStart(input);
+    private static Stream<Map<String, ?>> csv(CsvRecords records) {
         return Stream.generate(records::advance).takeWhile(found -> found).map(found -> records.byName());
     }
 

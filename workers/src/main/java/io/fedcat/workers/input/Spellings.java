@@ -4,6 +4,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.Values;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -20,10 +24,21 @@ final class Spellings {
     /** Whole numbers pass through doubles in pandas if one is null. With more digits, that may have rounded them. */
     private static final Pattern ZERO_FRACTION = Pattern.compile("^(-?\\d{1,15})\\.0\\z");
 
+    /** PostgreSQL writes a time from before time zones with its place's mean time. */
+    private static final Pattern OFFSET_WITH_SECONDS = Pattern.compile(".{19,29}[+-]\\d\\d:\\d\\d:\\d\\d");
+
     private Spellings() {}
 
-    /** The value in the form that {@link io.fedcat.stores.row.Values#fit} takes, or as it is. */
-    static Object usual(Object value, ColumnType type) {
+    /** As {@link Values#fit}, for a scalar. */
+    static Object fit(Object value, ColumnType type) {
+        return Values.fit(usual(value, type), type);
+    }
+
+    private static Object usual(Object value, ColumnType type) {
+        boolean isWhole = type.kind() == ColumnType.Kind.INT || type.kind() == ColumnType.Kind.LONG;
+        if (isWhole && value instanceof BigDecimal number && number.scale() == 1) {
+            return usual(number.toPlainString(), type);
+        }
         if (!(value instanceof String text)) {
             boolean isJson = value instanceof Map || value instanceof List;
             return isJson && type.kind() == ColumnType.Kind.STRING ? json(value) : value;
@@ -34,6 +49,7 @@ final class Spellings {
             case FLOAT, DOUBLE -> floating(text.strip());
             // No base64 has a backslash.
             case BINARY -> text.startsWith("\\x") ? HexFormat.of().parseHex(text, 2, text.length()) : text;
+            case TIMESTAMPTZ -> instant(text.strip());
             case STRING -> text;
             default -> text.strip();
         };
@@ -51,6 +67,14 @@ final class Spellings {
             case TIMESTAMPTZ -> ". Write it with an offset, as 2027-01-31 16:30:00+01:00";
             default -> "";
         };
+    }
+
+    private static Object instant(String text) {
+        try {
+            return OFFSET_WITH_SECONDS.matcher(text).matches() ? OffsetDateTime.parse(text.replace(' ', 'T')) : text;
+        } catch (DateTimeException leftToBeRefused) {
+            return text;
+        }
     }
 
     private static String truth(String text) {

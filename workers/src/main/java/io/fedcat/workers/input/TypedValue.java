@@ -1,5 +1,7 @@
 package io.fedcat.workers.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.row.NestedValues;
@@ -16,7 +18,13 @@ public record TypedValue(Object value) {
     public Object fit(ColumnType type) {
         if (type.kind() == ColumnType.Kind.NESTED) {
             return NestedValues.fit(
-                    value, type, NestedValues.OtherFields.REFUSED, (scalar, own) -> new TypedValue(scalar).fit(own));
+                    value,
+                    type,
+                    NestedValues.OtherFields.REFUSED,
+                    value instanceof String ? Spellings::fit : (scalar, own) -> new TypedValue(scalar).fit(own));
+        }
+        if (type.kind() == ColumnType.Kind.BINARY && value instanceof String text) {
+            return Values.fit(text.getBytes(UTF_8), type);
         }
         if (value instanceof ParquetFiles.Int96 time) {
             return Values.fit(
@@ -37,6 +45,7 @@ public record TypedValue(Object value) {
                                     : Long.valueOf(exact(number).longValueExact()),
                             type);
                 case FLOAT, DOUBLE -> unrounded(number, (Number) Values.fit(number, type));
+                case DECIMAL -> Values.fit(isBinary(number) ? exact(number).setScale(type.scale()) : number, type);
                 default -> Values.fit(number, type);
             };
         } catch (ArithmeticException e) {

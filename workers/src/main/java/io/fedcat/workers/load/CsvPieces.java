@@ -11,6 +11,7 @@ import io.fedcat.stores.row.RowSource;
 import io.fedcat.stores.row.TextShortcut;
 import io.fedcat.workers.input.ColumnValues;
 import io.fedcat.workers.input.CsvRecords;
+import io.fedcat.workers.input.FileFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -18,29 +19,29 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A CSV file, in pieces of whole records. One that is compressed is a single piece. */
 final class CsvPieces implements Pieces {
     private static final int USUAL_COMPRESSION = 5;
 
     private final Path path;
-    private final boolean isCompressed;
-    private final List<String> names;
+    private final CsvRecords.EmptyRows emptyRows;
+    private final CsvRecords.Header header;
     private final List<Extent> extents = new ArrayList<>();
 
-    CsvPieces(Path path, boolean isCompressed) throws IOException {
+    CsvPieces(Path path, CsvRecords.EmptyRows emptyRows) throws IOException {
         this.path = path;
-        this.isCompressed = isCompressed;
+        this.emptyRows = emptyRows;
+        boolean isCompressed = FileFormat.isCompressed(path);
         try (FileChannel file = FileChannel.open(path)) {
             for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends()) {
                 extents.add(new Extent(end, (end - startOf(extents.size())) * (isCompressed ? USUAL_COMPRESSION : 1)));
             }
             try (InputStream first = bytesOf(file, 0)) {
-                this.names = CsvRecords.fromStart(first).names();
+                this.header = CsvRecords.fromStart(first, emptyRows).header();
             }
         }
-        if (names.isEmpty() && extents.size() > 1) {
+        if (header.names().isEmpty() && extents.size() > 1) {
             throw ErrorCode.MALFORMED.exception(
                     "expected the names of the columns in the first line; found only blank lines");
         }
@@ -48,7 +49,7 @@ final class CsvPieces implements Pieces {
 
     @Override
     public List<String> names() {
-        return names;
+        return header.names();
     }
 
     @Override
@@ -62,8 +63,9 @@ final class CsvPieces implements Pieces {
         try {
             InputStream bytes = bytesOf(file, piece);
             CsvRecords records = piece == 0
-                    ? CsvRecords.fromStart(bytes)
-                    : CsvRecords.afterHeader(bytes, names, () -> new CsvCuts(file).linesBefore(startOf(piece)));
+                    ? CsvRecords.fromStart(bytes, emptyRows)
+                    : CsvRecords.afterHeader(
+                            bytes, header, emptyRows, () -> new CsvCuts(file).linesBefore(startOf(piece)));
             ColumnType.Kind[] kinds = Arrays.stream(places)
                     .mapToObj(place -> place < 0
                             ? ColumnType.Kind.STRING
@@ -121,14 +123,7 @@ final class CsvPieces implements Pieces {
     }
 
     private InputStream bytesOf(FileChannel file, int piece) throws IOException {
-        InputStream stored =
-                new FileRange(file, startOf(piece), extents.get(piece).end());
-        // The JDK's reader takes a damaged header of a later member for the file's end.
-        return isCompressed
-                ? GzipCompressorInputStream.builder()
-                        .setInputStream(stored)
-                        .setDecompressConcatenated(true)
-                        .get()
-                : stored;
+        return FileFormat.decompressed(
+                path, new FileRange(file, startOf(piece), extents.get(piece).end()));
     }
 }

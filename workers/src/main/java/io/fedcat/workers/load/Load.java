@@ -18,10 +18,14 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.input.CsvRecords;
+import io.fedcat.workers.input.FoundFile;
+import io.fedcat.workers.input.InputPaths;
 import io.fedcat.workers.turn.SideBySide;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -60,6 +64,13 @@ public final class Load {
         PARQUET
     }
 
+    /** What becomes of a new file that equals a loaded one, if the load names both. */
+    public enum Copies {
+        REFUSE,
+        SKIP,
+        LOAD
+    }
+
     /**
      * @param format null to go by each file's name
      * @param again a name under which files count as new
@@ -67,9 +78,25 @@ public final class Load {
      * @param sectionWeight decides the digests of larger files, so only a test may choose it
      */
     public record Options(
-            @Nullable Format format, @Nullable String again, List<String> ignoredColumns, long sectionWeight) {
-        public Options(@Nullable Format format, @Nullable String again, List<String> ignoredColumns) {
-            this(format, again, ignoredColumns, Section.WEIGHT);
+            @Nullable Format format,
+            @Nullable String again,
+            List<String> ignoredColumns,
+            CsvRecords.EmptyRows emptyRows,
+            Copies copies,
+            long sectionWeight) {
+        public Options(
+                @Nullable Format format,
+                @Nullable String again,
+                List<String> ignoredColumns,
+                CsvRecords.EmptyRows emptyRows,
+                Copies copies) {
+            this(format, again, ignoredColumns, emptyRows, copies, Section.WEIGHT);
+        }
+
+        /** With these, whatever has two meanings is refused. */
+        public Options(
+                @Nullable Format format, @Nullable String again, List<String> ignoredColumns, long sectionWeight) {
+            this(format, again, ignoredColumns, CsvRecords.EmptyRows.REFUSE, Copies.REFUSE, sectionWeight);
         }
     }
 
@@ -95,18 +122,20 @@ public final class Load {
 
     /** @param progress is told, by any thread, what share of the work is done */
     public Result run(List<Path> paths, DoubleConsumer progress) throws IOException {
+        return run(paths, List.of(), progress);
+    }
+
+    /** @param fromPipes further files, which are copies of what pipes gave */
+    public Result run(List<Path> paths, List<Path> fromPipes, DoubleConsumer progress) throws IOException {
         catalog.level().require(FormatLevel.LEVEL_12, "loading files");
         List<Section> input =
-                sectionsOf(InputPaths.filesOf(paths), loadable(catalog.table()).schema());
+                sectionsOf(paths, fromPipes, loadable(catalog.table()).schema());
         Limits.atMost("files, or parts of large ones, in one load", input.size(), LoadHistory.REMEMBERED);
         double total = Math.max(1, weightOf(input));
         for (int tries = 1; ; tries++) {
-            LoadHistory history = LoadHistory.read(context);
-            if (options.again() == null) {
-                history.requireSameBeginnings(input);
-            }
+            Table table = loadable(catalog.table());
             List<Section> left =
-                    input.stream().filter(section -> !history.has(section)).toList();
+                    LoadHistory.read(context, input, table.schema(), options).left();
             if (left.isEmpty()) {
                 return new Result(
                         rows,
@@ -115,7 +144,7 @@ public final class Load {
             }
             List<Section> next = firstCommitOf(left);
             AtomicLong done = new AtomicLong(weightOf(input) - weightOf(left));
-            try (Staging staging = new Staging(loadable(catalog.table()))) {
+            try (Staging staging = new Staging(table)) {
                 List<DataFile> staged = staging.stage(
                         next.stream()
                                 .flatMap(section -> section.pieces().stream())
@@ -150,17 +179,23 @@ public final class Load {
         return table;
     }
 
-    private List<Section> sectionsOf(List<Path> files, Schema schema) {
+    private List<Section> sectionsOf(List<Path> paths, List<Path> fromPipes, Schema schema) throws IOException {
+        List<FoundFile> files = new ArrayList<>(InputPaths.filesOf(paths, schema, LoadHistory.REMEMBERED));
+        fromPipes.forEach(copy -> files.add(FoundFile.withoutDirectories(copy)));
+        if (files.isEmpty()) {
+            throw ErrorCode.MALFORMED.exception("expected files in %s; found none", paths.get(0));
+        }
         ParquetFiles parquet = ParquetFiles.load();
         List<List<Section>> byFile = THREADS.map(files.size(), number -> {
-            LoadedFile file = new LoadedFile(files.get(number), options, parquet);
+            Path path = files.get(number).path();
+            String place = fromPipes.contains(path)
+                    ? LoadedFile.PIPE
+                    : path.toAbsolutePath().normalize().toString();
+            LoadedFile file = new LoadedFile(files.get(number), place, options, parquet);
             file.requireColumnsOf(schema);
             return Section.of(file, options.sectionWeight());
         });
-        return Section.identified(
-                byFile.stream().flatMap(List::stream).toList(),
-                schema,
-                options.again() == null ? "" : "/" + options.again());
+        return byFile.stream().flatMap(List::stream).toList();
     }
 
     private List<Section> firstCommitOf(List<Section> left) {
@@ -180,13 +215,13 @@ public final class Load {
         try (EditTurn turn = EditTurn.await(context, catalog.table())) {
             StagedEdit files = turn.begin();
             Table table = loadable(files.table());
-            LoadHistory history = LoadHistory.read(context);
             if (!staging.fits(table)) {
                 return Optional.of(new Problem(
                         ErrorCode.SCHEMA_CHANGED,
                         "expected %s to keep its columns; found that they keep changing".formatted(table.name())));
             }
-            if (sections.stream().anyMatch(history::has)) {
+            LoadHistory history = LoadHistory.read(context, input, table.schema(), options);
+            if (!firstCommitOf(history.left()).equals(sections)) {
                 return Optional.of(new Problem(
                         ErrorCode.PROGRESS_CHANGED,
                         "expected to be the only load of these files; found another, which goes on"));
@@ -197,7 +232,7 @@ public final class Load {
                             staged,
                             store.newFiles(turn.token(), Projection.all(table, Editor.homeOf(table)), staging.layout()),
                             table.edits().written())));
-            SetProgress note = history.adding(sections, input);
+            SetProgress note = history.adding(sections);
             String what = "a load of " + edit.rows() + " rows";
 
             return turn.commit(staged.isEmpty() ? List.of(note) : List.of(edit, note), edit.rows(), what);

@@ -1,90 +1,164 @@
 package io.fedcat.workers.load;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.ProgressList;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.TableClient;
-import java.util.LinkedHashSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The note in which a table remembers the {@link Section}s that it has been given. It changes in the commit that adds their rows, and
- * stays after a load has ended, so it also covers one that was killed between its last commit and its exit.
+ * The note in which a table remembers the files that it has been given, and what that leaves of one input. It changes in the commit that adds
+ * their rows, and stays after a load has ended, so it also covers one that was killed between its last commit and its exit.
  */
-final class LoadHistory {
+public final class LoadHistory {
+    public static final String ID = "fedcat-load";
     static final int REMEMBERED = 20_000;
-    private static final String ID = "fedcat-load";
 
     /**
-     * @param loaded digests, the oldest first
-     * @param unfinished the paths of the files that are loaded only in part, by the digests of their last such sections
+     * @param loaded the digests of a {@link SectionHistory}, the oldest first
+     * @param unfinished the places of its files that are loaded only in part, by the digests of their last such sections
+     * @param files a release that does not know these fails to read the note, and so loads nothing twice
      */
-    record Says(List<String> loaded, Map<String, String> unfinished) {}
+    record Says(
+            List<String> loaded,
+            Map<String, String> unfinished,
+            @Omittable FileHistory.@Nullable Says files) {}
 
     private final Note note;
-    private final Set<String> loaded;
-    private final Map<String, String> unfinished;
+    private final Load.Options options;
+    private final Schema schema;
+    private final boolean notesFiles;
+    private final SectionHistory sections;
+    private final FileHistory files;
+    private final Map<LoadedFile, List<Section>> input;
 
-    private LoadHistory(Note note, Says says) {
+    /** Those that equal a file of the input which is known, and that are not known themselves. */
+    private final Map<LoadedFile, LoadedFile> copies = new LinkedHashMap<>();
+
+    private LoadHistory(
+            Note note, Says says, boolean notesFiles, List<Section> all, Schema schema, Load.Options options) {
         this.note = note;
-        this.loaded = new LinkedHashSet<>(says.loaded());
-        this.unfinished = says.unfinished();
+        this.options = options;
+        this.schema = schema;
+        this.notesFiles = notesFiles;
+        this.sections = new SectionHistory(says.loaded(), says.unfinished(), all, schema, options.again());
+        this.files = new FileHistory(
+                Objects.requireNonNullElse(says.files(), new FileHistory.Says(List.of(), List.of(), List.of())),
+                all,
+                schema,
+                options.again());
+        this.input =
+                all.stream().collect(Collectors.groupingBy(Section::file, LinkedHashMap::new, Collectors.toList()));
+        Map<String, LoadedFile> known = new HashMap<>();
+        input.keySet().stream().filter(this::isKnown).forEach(file -> known.putIfAbsent(files.rowsOf(file), file));
+        for (LoadedFile file : input.keySet()) {
+            LoadedFile original = known.get(files.rowsOf(file));
+            if (original != null && !isKnown(file) && options.copies() != Load.Copies.LOAD) {
+                copies.put(file, original);
+            }
+        }
     }
 
-    static LoadHistory read(WorkerContext context) {
-        ProgressList notes = new TableClient(context).progress();
+    static LoadHistory read(WorkerContext context, List<Section> input, Schema schema, Load.Options options) {
+        TableClient catalog = new TableClient(context);
+        ProgressList notes = catalog.progress();
         Says says = notes.find(ID)
                 .map(entry -> Note.parse(entry.note(), Says.class)
                         .orElseThrow(() -> ErrorCode.PROGRESS_CHANGED.exception(
                                 "expected the note '%s' to list the files that were loaded; found another text", ID)))
-                .orElse(new Says(List.of(), Map.of()));
-        return new LoadHistory(Note.in(notes, ID, context), says);
+                .orElse(new Says(List.of(), Map.of(), null));
+        boolean notesFiles = says.files() != null || catalog.level().has(FormatLevel.LEVEL_14);
+        return new LoadHistory(Note.in(notes, ID, context), says, notesFiles, input, schema, options);
     }
 
-    boolean has(Section section) {
-        return section.digests().stream().anyMatch(loaded::contains);
-    }
-
-    /** Mending a file must not double the rows that it has already given. */
-    void requireSameBeginnings(List<Section> input) {
-        unfinished.forEach((digest, path) -> {
-            if (input.stream().noneMatch(section -> section.digests().contains(digest))
-                    && input.stream().anyMatch(section -> pathOf(section).equals(path))) {
+    /**
+     * The sections that are still to be loaded, in order.
+     *
+     * @throws io.fedcat.model.error.CatalogException if that cannot be known
+     */
+    List<Section> left() {
+        copies.forEach((copy, original) -> {
+            if (options.copies() == Load.Copies.REFUSE && copy.hasRows(schema)) {
                 throw ErrorCode.PROGRESS_CHANGED.exception(
-                        "expected %s to begin as it did when its first rows were loaded; found it changed there. Undo that, or delete those rows and add --again NAME",
-                        path);
+                        "expected each new file to differ from the loaded ones; found that %s equals %s, and one of them was loaded before. Add --copies skip if it is a copy, or --copies load if its rows are meant once more",
+                        copy.path(), original.path());
             }
         });
+        List<String> abandoned = new ArrayList<>(files.abandoned());
+        if (options.again() == null) {
+            abandoned.addAll(sections.abandoned());
+        }
+        // Mending a file must not double the rows that it has already given.
+        abandoned.stream().filter(this::mayBeMended).findFirst().ifPresent(place -> {
+            throw ErrorCode.PROGRESS_CHANGED.exception(
+                    "expected %s to begin as it did when its first rows were loaded; found it changed there, or gone. Undo that, or delete those rows and load the new file alone, with a new name after --again",
+                    place.equals(LoadedFile.PIPE) ? "the input from a pipe" : place);
+        });
+        return input.entrySet().stream()
+                .filter(file -> !copies.containsKey(file.getKey()))
+                .flatMap(file -> file.getValue().stream().skip(doneOf(file.getKey())))
+                .toList();
     }
 
-    /** @param input all of the load's, which become the newest, so that none is forgotten while the user still names it */
-    SetProgress adding(List<Section> added, List<Section> input) {
-        Set<String> all = new LinkedHashSet<>(loaded);
-        added.forEach(section -> all.add(section.digests().get(0)));
-        Map<String, String> partial = new TreeMap<>(unfinished);
-        for (Section section : input) {
-            String digest =
-                    section.digests().stream().filter(all::contains).findFirst().orElse("");
-            if (all.remove(digest)) {
-                all.add(digest);
-                partial.values().remove(pathOf(section));
-                if (!section.isLast()) {
-                    partial.put(digest, pathOf(section));
-                }
+    /**
+     * It may be called once. All the input's files become the newest, so that none is forgotten while the user still names it.
+     *
+     * @param added the first of those that are {@link #left}
+     */
+    SetProgress adding(List<Section> added) {
+        sections.giveUp(this::mayBeMended);
+        if (!notesFiles) {
+            added.forEach(sections::add);
+            return note.change(new Says(sections.loaded(REMEMBERED), sections.unfinished(), null));
+        }
+        files.giveUp(this::mayBeMended);
+        Map<LoadedFile, Long> counts =
+                added.stream().collect(Collectors.groupingBy(Section::file, Collectors.counting()));
+        Set<String> addedRows = counts.keySet().stream().map(files::rowsOf).collect(Collectors.toSet());
+        for (LoadedFile file : input.keySet()) {
+            if (files.knows(file) || (addedRows.contains(files.rowsOf(file)) && !copies.containsKey(file))) {
+                files.set(file, doneOf(file) + counts.getOrDefault(file, 0L).intValue());
             }
         }
-        List<String> newest =
-                all.stream().skip(Math.max(0, all.size() - REMEMBERED)).toList();
-        partial.keySet().retainAll(newest);
-        return note.change(new Says(newest, partial));
+        counts.keySet().forEach(sections::forgetBeginningOf);
+        FileHistory.Says says = files.says(REMEMBERED);
+        return note.change(new Says(sections.loaded(REMEMBERED - says.size()), sections.unfinished(), says));
     }
 
-    private static String pathOf(Section section) {
-        return section.file().path().toAbsolutePath().normalize().toString();
+    /** Whether a new file of the input may be another version of the one that was there. A writer may give that a new name. */
+    private boolean mayBeMended(String place) {
+        boolean isGone = Path.of(place).isAbsolute() && !Files.exists(Path.of(place));
+        return input.keySet().stream()
+                .filter(file -> !isKnown(file))
+                .map(LoadedFile::place)
+                .anyMatch(own -> own.equals(place)
+                        || (isGone
+                                && Objects.equals(
+                                        Path.of(own).getParent(), Path.of(place).getParent())));
+    }
+
+    private boolean isKnown(LoadedFile file) {
+        return files.knows(file) || doneOf(file) > 0;
+    }
+
+    private int doneOf(LoadedFile file) {
+        return files.knows(file) ? files.doneOf(file) : sections.doneOf(requireNonNull(input.get(file)));
     }
 }

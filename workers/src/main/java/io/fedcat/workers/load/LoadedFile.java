@@ -1,8 +1,5 @@
 package io.fedcat.workers.load;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -14,8 +11,10 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.RowSource;
 import io.fedcat.workers.input.ColumnValues;
+import io.fedcat.workers.input.FileFormat;
+import io.fedcat.workers.input.FoundFile;
+import io.fedcat.workers.input.WriterNotes;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -24,22 +23,20 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One file of a load. Every failure to read it names it. */
 final class LoadedFile {
-    private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
-
-    /** Each doubles the digests of a {@link Section}. */
-    private static final int MOST_DIRECTORY_VALUES = 8;
+    static final String PIPE = "-";
 
     interface Reading<T> {
         T get() throws IOException;
@@ -59,39 +56,44 @@ final class LoadedFile {
         }
     }
 
+    private final FoundFile input;
     private final Path path;
+    private final String place;
     private final long bytes;
     private final FileTime changedAt;
     private final Pieces pieces;
     private final List<String> ignored;
 
-    LoadedFile(Path path, Load.Options options, ParquetFiles parquet) {
+    /** @param place see {@link #place} */
+    LoadedFile(FoundFile input, String place, Load.Options options, ParquetFiles parquet) {
         Load.Format format = options.format();
         this.ignored = options.ignoredColumns();
-        this.path = path;
+        this.input = input;
+        this.path = input.path();
+        this.place = place;
         this.bytes = naming(() -> Files.size(path));
         this.changedAt = naming(() -> Files.getLastModifiedTime(path));
-        String name = name().toLowerCase(Locale.ROOT);
         this.pieces = naming(() -> {
-            if (format == Load.Format.CSV || (format == null && (name.endsWith(".csv") || name.endsWith(".csv.gz")))) {
-                return new CsvPieces(path, name.endsWith(".gz"));
+            if (format == null
+                    ? FileFormat.byName(path).equals(Optional.of(FileFormat.CSV))
+                    : format == Load.Format.CSV) {
+                return new CsvPieces(path, options.emptyRows());
             }
-            try (InputStream in = Files.newInputStream(path)) {
-                if (!Arrays.equals(in.readNBytes(PARQUET_MAGIC.length), PARQUET_MAGIC)) {
-                    throw ErrorCode.MALFORMED.exception(
-                            "expected Parquet, or a name that ends in .csv or .csv.gz; found neither. If it is CSV, add --format csv. 'fedcat ingest' reads JSON lines");
-                }
+            if (!FileFormat.beginsLikeParquet(path)) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected Parquet, or a name that ends in .csv or .csv.gz; found neither. If it is CSV, add --format csv. 'fedcat ingest' reads JSON lines");
             }
             return new ParquetPieces(parquet, path);
         });
     }
 
-    Path path() {
-        return path;
+    /** Where a mended version of it would come from: its absolute path, or {@link #PIPE}. */
+    String place() {
+        return place;
     }
 
-    String name() {
-        return path.getFileName().toString();
+    Path path() {
+        return path;
     }
 
     long bytes() {
@@ -104,12 +106,28 @@ final class LoadedFile {
 
     /** What its directories say of the names that it has no column for. */
     SortedMap<String, Optional<String>> directoryValues() {
-        SortedMap<String, Optional<String>> values = InputPaths.valuesIn(path);
-        Limits.atMost("directories of the form name=value above a file", values.size(), MOST_DIRECTORY_VALUES);
+        SortedMap<String, Optional<String>> values = new TreeMap<>(input.directories());
         values.keySet()
                 .removeIf(name -> ignored.stream().noneMatch(name::equalsIgnoreCase)
                         && pieces.names().stream().anyMatch(name::equalsIgnoreCase));
         return values;
+    }
+
+    /** The values that those give, by their columns' ids. */
+    SortedMap<Integer, Object> constants(Schema schema) {
+        SortedMap<Integer, Object> constants = new TreeMap<>();
+        for (Column column : new FoundFile(path, directoryValues()).columnsGiven(schema)) {
+            constants.put(column.id(), ColumnValues.fit(input.valueFor(column).orElseThrow(), column));
+        }
+        return constants;
+    }
+
+    boolean hasRows(Schema schema) {
+        return IntStream.range(0, extents().size()).anyMatch(piece -> {
+            try (BatchReader rows = new Piece(this, piece).rows(schema)) {
+                return rows.next() != null;
+            }
+        });
     }
 
     void requireColumnsOf(Schema schema) {
@@ -166,7 +184,10 @@ final class LoadedFile {
         private final int[] keys;
         private final int[] absent;
         private final @Nullable Object[] constants;
+        private final Map<Integer, WriterNotes.Index> indexes = new HashMap<>();
+        private final int[] doubted;
         private final RowSource source;
+        private long rowsBefore;
 
         Rows(int piece, Schema schema) throws IOException {
             int[] places = placesIn(schema);
@@ -180,13 +201,18 @@ final class LoadedFile {
                     .filter(place -> !named.get(place))
                     .toArray();
             this.constants = new Object[columns.size()];
-            Map<String, Optional<String>> inPath = InputPaths.valuesIn(path);
+            SortedMap<Integer, Object> given = constants(schema);
             for (int place : absent) {
                 Column column = columns.get(place);
-                constants[place] = inPath.getOrDefault(column.name().toLowerCase(Locale.ROOT), Optional.empty())
-                        .map(text -> ColumnValues.fit(InputPaths.unescaped(text), column))
-                        .orElse(null);
+                constants[place] = given.get(column.id());
+                if (ignored.stream().noneMatch(column.name()::equalsIgnoreCase)) {
+                    pieces.notes().indexFor(column).ifPresent(index -> indexes.put(place, index));
+                }
             }
+            this.doubted = named.stream()
+                    .filter(place -> pieces.notes().doubts(columns.get(place).type()))
+                    .toArray();
+            this.rowsBefore = indexes.isEmpty() ? 0 : pieces.rowsBefore(piece);
             this.source = pieces.read(piece, places, columns);
         }
 
@@ -197,6 +223,13 @@ final class LoadedFile {
             for (int place : absent) {
                 for (int row = first; row < end; row++) {
                     batch.column(place).set(row, constants[place]);
+                }
+            }
+            for (int row = first; row < end && (doubted.length > 0 || !indexes.isEmpty()); row++) {
+                try {
+                    followNotes(batch, row);
+                } catch (IllegalArgumentException e) {
+                    throw at(end - 1 - row, e);
                 }
             }
             for (int place : keys) {
@@ -212,6 +245,15 @@ final class LoadedFile {
                 requireWritable(batch, row);
             }
             return end > first;
+        }
+
+        private void followNotes(Batch.Builder batch, int row) {
+            long number = rowsBefore++;
+            indexes.forEach((place, index) -> batch.column(place)
+                    .set(row, index.at(number).fit(columns.get(place).type())));
+            for (int place : doubted) {
+                pieces.notes().requireSure(batch.column(place).get(row));
+            }
         }
 
         private int setNext(Batch.Builder batch) {

@@ -4,9 +4,11 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.row.RowSource;
 import io.fedcat.workers.input.TypedValue;
+import io.fedcat.workers.input.WriterNotes;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /** Each row group is a piece. */
@@ -15,6 +17,8 @@ final class ParquetPieces implements Pieces {
     private final Path path;
     private final List<String> names;
     private final List<Extent> extents;
+    private final long[] rows;
+    private final WriterNotes notes;
     /** A load may have too many files to keep all their footers. */
     private SoftReference<ParquetFiles.Groups> opened;
 
@@ -26,7 +30,19 @@ final class ParquetPieces implements Pieces {
         this.extents = groups.all().stream()
                 .map(group -> new Extent(group.end(), group.decodedBytes()))
                 .toList();
+        this.rows = groups.all().stream().mapToLong(ParquetFiles.Group::rows).toArray();
+        this.notes = WriterNotes.of(groups);
         this.opened = new SoftReference<>(groups);
+    }
+
+    @Override
+    public WriterNotes notes() {
+        return notes;
+    }
+
+    @Override
+    public long rowsBefore(int piece) {
+        return Arrays.stream(rows, 0, piece).sum();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.fedcat.workers.load;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.stores.row.RowSource;
+import io.fedcat.workers.input.WriterNotes;
 import java.io.IOException;
 import java.util.List;
 
@@ -17,6 +18,15 @@ interface Pieces {
     List<String> names();
 
     List<Extent> extents();
+
+    default WriterNotes notes() {
+        return WriterNotes.NONE;
+    }
+
+    /** How many rows come before a piece. Only a file that has {@link #notes} knows. */
+    default long rowsBefore(int piece) {
+        return 0;
+    }
 
     /** @param places of the {@link #names} among the columns, or -1 to leave one out */
     RowSource read(int piece, int[] places, List<Column> columns) throws IOException;

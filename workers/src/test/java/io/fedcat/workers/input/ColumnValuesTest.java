@@ -25,6 +25,8 @@ class ColumnValuesTest {
             boolean     | "t"                              | true
             boolean     | "FALSE"                          | false
             long        | " 7 "                            | 7
+            long        | 7.0                              | 7
+            timestamptz | "1900-01-01 05:21:10+05:21:10"   | 1900-01-01T00:00:00Z
             timestamptz | "2026-03-04 10:15:00+00"         | 2026-03-04T10:15:00Z
             timestamptz | "2026-03-04T10:15:00.5-0330"     | 2026-03-04T13:45:00.500Z
             timestamptz | "2026-03-04 10:15:00 UTC"        | 2026-03-04T10:15:00Z

@@ -150,7 +150,7 @@ class ParquetInputTest {
 
     private static List<Map<String, ?>> read(Path path) throws IOException {
         List<Map<String, ?>> rows = new ArrayList<>();
-        try (ParquetInput input = new ParquetInput(path)) {
+        try (FileRows input = FileRows.ofParquet(path, schema("id:long"))) {
             input.forEachRemaining(rows::add);
         }
         return rows;

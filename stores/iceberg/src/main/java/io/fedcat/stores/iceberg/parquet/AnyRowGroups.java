@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -71,10 +72,21 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
     }
 
     @Override
+    public Map<String, String> keys() {
+        Map<String, String> keys = new HashMap<>();
+        if (footer.isSetKey_value_metadata()) {
+            footer.getKey_value_metadata()
+                    .forEach(pair -> keys.put(pair.getKey(), pair.isSetValue() ? pair.getValue() : ""));
+        }
+        return keys;
+    }
+
+    @Override
     public List<ParquetFiles.Group> all() {
         return footer.getRow_groups().stream()
                 .map(group -> new ParquetFiles.Group(
                         ParquetFooter.endOf(group),
+                        group.getNum_rows(),
                         group.getColumns().stream()
                                 .map(ColumnChunk::getMeta_data)
                                 .mapToLong(chunk -> Math.max(

@@ -1,0 +1,248 @@
+package io.fedcat.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.load.Load;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A repeat of a load or an ingest neither doubles nor skips a row. Where it cannot know, it is refused. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RepeatedInputsIT extends LoadedTables {
+    private static final String COUNTS = "SELECT count(*), count(DISTINCT id) FROM @";
+
+    /** Four row groups, each of which {@link #loadUntil} makes a commit. */
+    private static final int ROWS = 7000;
+
+    @Test
+    void aLargeFileThatHasChangedAtItsEndIsANewOne() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        loadUntil(large("a.parquet", 0, 1, "snappy"), null, -1);
+        sql("DELETE FROM @");
+        loadUntil(large("a.parquet", 0, 2, "snappy"), null, -1);
+        assertThat(sql(COUNTS)).containsExactly("7000,7000");
+    }
+
+    @Test
+    void afterGeneratedKillsAndMendsEachRowIsThereOnce() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        Random random = new Random(1);
+        for (int round = 0; round < 12; round++) {
+            int first = round * ROWS;
+            Path in = Files.createDirectory(home.resolve("in" + round));
+            String again = round % 2 == 0 ? null : "january";
+            Path file = large(in + "/a.parquet", first, 1, "snappy");
+            loadUntil(in, again, 2 + random.nextInt(2));
+            loadUntil(in, again, 1 + random.nextInt(3));
+
+            boolean changesBeginning = round % 3 != 0;
+            Files.delete(file);
+            large(
+                    in + (random.nextBoolean() ? "/a.parquet" : "/b.parquet"),
+                    first,
+                    2,
+                    changesBeginning ? "zstd" : "snappy");
+            if (changesBeginning) {
+                assertThatThrownBy(() -> loadUntil(in, again, -1)).hasMessageContaining("to begin as it did");
+                sql("DELETE FROM @ WHERE id >= " + first);
+            }
+            loadUntil(in, changesBeginning ? "mended" : again, -1);
+            loadUntil(in, null, -1);
+            assertThat(sql(COUNTS)).containsExactly("%s,%<s".formatted(first + ROWS));
+        }
+    }
+
+    @Test
+    void equalFilesOfOneLoadAllCountThoughItIsKilledBetweenThem() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        Path in = Files.createDirectory(home.resolve("in"));
+        Files.copy(large("in/a.parquet", 0, 1, "snappy"), in.resolve("b.parquet"));
+        loadUntil(in, null, 8);
+        loadUntil(in, null, -1);
+        loadUntil(in, null, -1);
+        assertThat(sql(COUNTS)).containsExactly("14000,7000");
+    }
+
+    @Test
+    void aLaterCopyBesideALoadedFileIsRefusedUntilItsMeaningIsGiven() throws IOException {
+        create("id long", "").text();
+        load(write("in/a.csv", "id\n1\n"), write("in/empty.csv", "id\n")).text();
+        write("in/empty too.csv", "id\n");
+        load(home.resolve("in")).text();
+        write("in/a (1).csv", "id\n1\n");
+        load(home.resolve("in")).assertFailed(ExitCode.REFUSED, "--copies skip");
+        assertThat(load(home.resolve("in"), "--copies=skip").text()).startsWith("Loaded 0 rows");
+        load(home.resolve("in"), "--copies=load").text();
+        load(home.resolve("in")).text();
+        assertThat(sql(COUNTS)).containsExactly("2,1");
+    }
+
+    @Test
+    void aFileIsKnownByTheValuesThatItsDirectoriesGive() throws IOException {
+        create("id long; port string; month int", "").text();
+        Path in = home.resolve("in");
+        load(write("in/port=Busan/a.csv", "id\n1\n")).text();
+        write("in/port=Busan/month=1/a.csv", "id\n1\n");
+        assertThat(load(in).text()).startsWith("Loaded 1 row");
+
+        run("schema rename-column", table, "port", "harbour").text();
+        Files.move(in.resolve("port=Busan/month=1"), in.resolve("port=Busan/month=01"));
+        Files.move(in.resolve("port=Busan"), in.resolve("harbour=Busan"));
+        load(in).text();
+        load(Files.createSymbolicLink(home.resolve("latest"), in.resolve("harbour=Busan")))
+                .text();
+        assertThat(sql("FROM @ ORDER BY month")).containsExactly("1,Busan,1", "1,Busan,");
+    }
+
+    @Test
+    void aFileTakesOnePlaceInTheHistoryHoweverOftenItIsLoaded() throws IOException {
+        create("id long; day int", "").text();
+        for (int id = 0; id < 20_000; id++) {
+            write("in/day=1/%s.csv".formatted(id), "id\n" + id + "\n");
+        }
+        for (String name : List.of("first", "second", "third")) {
+            sql("DELETE FROM @");
+            load(home.resolve("in"), "--again", name).text();
+        }
+        load(home.resolve("in")).text();
+        assertThat(sql(COUNTS)).containsExactly("20000,20000");
+    }
+
+    @Test
+    void anIngestCannotForgetTheLoads() throws IOException {
+        create("id long", "").text();
+        Path file = write("a.csv", "id\n1\n");
+        load(file).text();
+        run("ingest --forget fedcat-load", table, write("none.jsonl", "")).assertFailed(ExitCode.USAGE, "--again");
+        assertThat(load(file).text()).startsWith("Loaded 0 rows");
+    }
+
+    @Test
+    void theNotesOfTheReleaseOfLevel13StillCount() throws IOException, SQLException {
+        create("id long; port string", "").text();
+        Path loaded = write("in/port=Busan/a.csv", "id\n1\n");
+        Path ingested = write(
+                "b.csv",
+                IntStream.range(0, 50_000)
+                        .mapToObj(id -> id + ", Busan\n")
+                        .collect(joining("", "id, port\n", "x, y\n")));
+        String digests = """
+                {"rows":50000,"by_name":"c5079efcedfc6243009c6020d119dd8b12a7ac463662906c945831acb2e723dc",
+                "by_id":"912c2500af1949f08331d6c23278204643f439df33f5d6e261c754d8510c80ae"}""";
+        setNote("fedcat-load", "{\"loaded\":[\"VvP0gVxIhD5tFN26\"],\"unfinished\":{}}");
+        setNote("ingest-c5079efcedfc6243009c6020d119dd8b", """
+                {"beginning":{"id":"ingest-c5079efcedfc6243009c6020d119dd8b","restored_at":0,"digests":%1$s,
+                "samples":{"columns":[1,2],"rows":[[1106253555,-1965387171],[-977028622,-1965387171],[-663172961,-1965387171],
+                [-2095307938,-1965387171],[-1294666043,-1965387171],[-476052676,-1965387171],[238914700,-1965387171],[-819062627,-1965387171]]}},
+                "target":{"source":"log","schema_id":%2$s,"token":0},"done":%1$s}""".formatted(
+                digests,
+                client.cut(TableName.parse(table)).join().table().schema().id()));
+
+        assertThat(load(loaded, write("in/b.csv", "id\n2\n")).text()).startsWith("Loaded 1 row");
+        assertThat(load(home.resolve("in")).text()).startsWith("Loaded 0 rows");
+        assertThat(run("ingest", table, ingested).err()).contains("--skip 50000");
+        assertThat(sql(COUNTS)).containsExactly("1,1");
+    }
+
+    @Test
+    void anIngestOfADirectoryWhoseMendedFileSortsFirstIsRefused() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        Path in = Files.createDirectory(home.resolve("in"));
+        export("in/b.parquet", "SELECT range AS id FROM range(50000)", "FORMAT parquet");
+        Path bad = export("in/c.parquet", "SELECT range AS id, 1e10 AS n FROM range(50000, 100000)", "FORMAT parquet");
+        assertThat(run("ingest", table, in).err()).contains("in row 50001");
+        Files.delete(bad);
+        export("in/a.parquet", "SELECT range AS id FROM range(50000, 100000)", "FORMAT parquet");
+
+        assertThat(run("ingest", table, in).err()).contains("up to row 50000", "--forget");
+        run("ingest", table, write("other.csv", "id\n-1\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50001,50001");
+    }
+
+    @Test
+    void anIngestIsRecognisedInAnotherSpelling() throws IOException {
+        create("id long; fee decimal(9,2); paid boolean", "").text();
+        String rows = IntStream.range(0, 50_000)
+                .mapToObj(id -> id + ",1.50,true\n")
+                .collect(joining("", "id,fee,paid\n", ""));
+        assertThat(run("ingest", table, write("a.csv", rows + "x,,\n")).err()).contains("in row 50001");
+
+        Path mended = write("mended.csv", rows.replace("1.50,true", "1.5,True") + "50000,,\n");
+        assertThat(run("ingest", table, mended).err()).contains("--skip 50000");
+        assertThat(sql(COUNTS)).containsExactly("50000,50000");
+    }
+
+    @Test
+    void aMendedLoadFromAPipeIsRefused() throws IOException {
+        create("id long; n int", "").text();
+        try (Stores stores = new Stores()) {
+            assertThatThrownBy(() ->
+                            dying(stores, null, 2).run(List.of(), List.of(large("a", 0, 1, "snappy")), share -> {}))
+                    .hasMessage("killed");
+            assertThatThrownBy(() ->
+                            dying(stores, null, -1).run(List.of(), List.of(large("b", 0, 1, "zstd")), share -> {}))
+                    .hasMessageContaining("the input from a pipe to begin as it did");
+        }
+    }
+
+    /** @param last the value of n in its last row */
+    private Path large(String name, int first, int last, String codec) throws SQLException {
+        return export(
+                name,
+                "SELECT range + %s AS id, if(range = %s, %s, 0) AS n FROM range(%s)"
+                        .formatted(first, ROWS - 1, last, ROWS),
+                "FORMAT parquet, ROW_GROUP_SIZE 2048, COMPRESSION " + codec);
+    }
+
+    /** @param fatal at which step it is killed, of those just before and after each commit, or -1 */
+    private void loadUntil(Path input, @Nullable String again, int fatal) throws IOException {
+        try (Stores stores = new Stores()) {
+            Load load = dying(stores, again, fatal);
+            if (fatal < 0) {
+                load.run(List.of(input), share -> {});
+            } else {
+                assertThatThrownBy(() -> load.run(List.of(input), share -> {})).hasMessage("killed");
+            }
+        }
+    }
+
+    private Load dying(Stores stores, @Nullable String again, int fatal) {
+        AtomicInteger steps = new AtomicInteger();
+        WorkerContext context = context(stores).withListener(event -> {
+            if ((event.step() == Step.STAGED || event.step() == Step.SAVED) && steps.incrementAndGet() == fatal) {
+                throw new IllegalStateException("killed");
+            }
+        });
+        return new Load(context, new Load.Options(null, again, List.of(), 1));
+    }
+
+    private WorkerContext context(Stores stores) {
+        return WorkerContext.of(client, stores, TableName.parse(table), "load");
+    }
+
+    private void setNote(String id, String text) {
+        Table now = client.cut(TableName.parse(table)).join().table();
+        client.submit(Commit.of("earlier", new SetProgress(now.name(), now.id(), id, 0, 1, text)))
+                .join()
+                .orThrow();
+    }
+}

@@ -1,0 +1,15 @@
+# A mended ingest was taken for a new one
+
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/13, inputs/14, K18.
+
+Found by an independent test of loads and ingests.
+
+**How it showed.** A mended file's new name sorted first in its directory, or pandas spelt `true` as `True`. The repeat doubled 50,000 rows.
+
+**Cause.** An input was known only by the text of its first batch.
+
+**Fix.** [Samples are of fitted values, and the note has the input's path](../../decisions/knowing-an-input-again.md). Other rows from that path are refused until the ingest is finished or given up.
+
+**Test.** `RepeatedInputsIT.anIngestOfADirectoryWhoseMendedFileSortsFirstIsRefused` and `anIngestIsRecognisedInAnotherSpelling`.
+
+**Cost.** It takes format level 14. A job that reuses a file's name for new rows after a failure needs `--forget` or `--id`.
