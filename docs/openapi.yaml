@@ -1443,6 +1443,10 @@ components:
         overlap_lanes:
           type: string
           description: The lanes, as in `0,3-5`, whose positions now hold other records than the table took. They begin anew. Every other lane of a log that the table has had resumes, with its former end, revision and marks.
+        new_from:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Number"}
+          description: By lane of `overlap_lanes`, where its new records begin. The earlier ones keep their marks. It needs format level 14, and is required there for a lane that has a mark above its start.
         replace: {type: boolean, description: Take the place of the attached Iceberg table of the same name.}
     DetachSource:
       description: Removes a source that shows no rows, and ends its claims.

@@ -156,8 +156,8 @@ record BudgetCheck(State before, State after, Rights sender) {
         }
         Scope whole = new Scope(namespace);
         if (!sender.has(Privilege.WRITE, whole) && !sender.has(Privilege.ALTER, whole)) {
-            requireRoomForNeighbours(definitions, table.toString(), () -> tables.definitionsOf(table));
-            requireRoomForNeighbours(workingState, table.toString(), () -> tables.workingStateOf(table));
+            requireRoomForNeighbours(definitions, table.toString(), () -> tables.definitionsOf(table, after.level()));
+            requireRoomForNeighbours(workingState, table.toString(), () -> tables.workingStateOf(table, after.level()));
             String principal = sender.identity().principal();
             requireRoomForNeighbours(history, principal, () -> after.budgets().historyOf(principal, namespace));
         }

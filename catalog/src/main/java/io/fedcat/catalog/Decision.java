@@ -44,8 +44,11 @@ import org.jspecify.annotations.Nullable;
 record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
     static Decision of(State state, RequestId id, Request<?> request, Rights rights) {
         try {
-            Decision decision =
-                    decide(state, id, request, new Permission(rights, state.claims(), state.pins(), state.tables()));
+            Decision decision = decide(
+                    state,
+                    id,
+                    request,
+                    new Permission(rights, state.claims(), state.pins(), state.tables(), state.level()));
             new BudgetCheck(state, decision.state, rights).require(request, decision.changed);
             return decision;
         } catch (CatalogException refusal) {

@@ -105,7 +105,17 @@ record State(
         return level.has(wanted)
                 ? this
                 : new State(
-                        wanted, clockMs, tables, versions, claims, pins, horizon, outcomes, access, restores, budgets,
+                        wanted,
+                        clockMs,
+                        tables.raised(level, wanted),
+                        versions,
+                        claims,
+                        pins,
+                        horizon,
+                        outcomes,
+                        access,
+                        restores,
+                        budgets,
                         backups);
     }
 

@@ -50,6 +50,7 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessTest {
+    private static final int ABSENT = Source.LAST_OWNER_FIELD;
+
     private final Fixture f = new Fixture();
     private int requests;
 
@@ -101,12 +104,42 @@ class AccessTest {
         submit(pool, attaching(3, "&follow=a", true)).orThrow();
     }
 
+    @Test
+    void aPoolChangesNothingOfAFollowedSourceButItsSnapshot() {
+        Identity pool = principal("pool", Privilege.POOL, "tidewater");
+        String pointer = "/lake/snap.avro#table=u&rows=1&crc32c=00000000&ids=&unbounded=&follow=a";
+        operate(attaching(lake("/lake", 1, pointer, 3, ABSENT + 4), false));
+
+        for (SourceSpec other : List.of(
+                lake("/other", 2, pointer, 3, ABSENT + 4),
+                lake("/lake", 2, pointer.replace("table=u", "table=v"), 3, ABSENT + 4),
+                lake("/lake", 2, pointer, ABSENT + 4, 3),
+                lake("/lake", 2, pointer, 3, 9),
+                lake("/lake", 2, pointer, 3, ABSENT + 4).identifiedAs("00000000-0000-4000-8000-000000000001"))) {
+            assertRefused(submit(pool, attaching(other, true)), FORBIDDEN);
+        }
+        submit(pool, attaching(lake("/lake", 2, pointer, 3, ABSENT + 1), true)).orThrow();
+    }
+
     private Commit attaching(long snapshot, String ending, boolean replace) {
-        SourceSpec.ExistingSnapshot existing = new SourceSpec.ExistingSnapshot(
-                snapshot, "/lake/snap.avro#table=&rows=1&crc32c=00000000&ids=&unbounded=" + ending);
-        SourceSpec history =
-                new SourceSpec("history", SourceKind.FILES, "/lake", 0, LaneVector.EMPTY, existing, 0, Map.of());
+        String pointer = "/lake/snap.avro#table=&rows=1&crc32c=00000000&ids=&unbounded=" + ending;
+        return attaching(lake("/lake", snapshot, pointer, 3, 4), replace);
+    }
+
+    private Commit attaching(SourceSpec history, boolean replace) {
         return Commit.of("test", new AttachSource(EVENTS, f.schemaId(), history, false, LaneSet.NONE, replace));
+    }
+
+    private static SourceSpec lake(String location, long snapshot, String pointer, int weight, int price) {
+        return new SourceSpec(
+                "history",
+                SourceKind.FILES,
+                location,
+                0,
+                LaneVector.EMPTY,
+                new SourceSpec.ExistingSnapshot(snapshot, pointer),
+                ABSENT + 4,
+                Map.of("id", "1", "pallets", "2", "weight", String.valueOf(weight), "price", String.valueOf(price)));
     }
 
     @Test

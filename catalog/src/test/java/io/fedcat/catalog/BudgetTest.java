@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
@@ -38,10 +40,12 @@ import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,30 @@ class BudgetTest {
 
         submit(ana, create("tidewater.more", 256)).orThrow();
         f.publish("log", 0, 10);
+    }
+
+    @Test
+    void aDetachedLogIsChargedForTheColumnsThatItKeeps() {
+        Fixture earlier = new Fixture(FormatLevel.LEVEL_13);
+        String fields = IntStream.range(0, 500)
+                .mapToObj(i -> "f".repeat(100) + i + ": long")
+                .collect(Collectors.joining(", "));
+        earlier.save(earlier.alter(new SchemaEdit.Add("payload", ColumnType.parse("struct<" + fields + ">"))));
+        for (int i = 0; i < 40; i++) {
+            if (i == 20) {
+                earlier.apply(new Command.Tick(0, 0, Fixture.RETENTION_MS).raisingTo(FormatLevel.LEVEL_14));
+            }
+            earlier.save(new AttachSource(EVENTS, earlier.schemaId(), SourceSpec.log("log" + i, "/log" + i, 1)));
+            earlier.publish("log" + i, 0, 1);
+            earlier.save(new DetachSource(EVENTS, earlier.schemaId(), "log" + i, true));
+            earlier.publish("log", 0, i + 1);
+        }
+        earlier.outwaitRetention();
+        byte[] snapshot = Snapshots.of(earlier.catalog);
+
+        assertThat(earlier.catalog.state().tables().allDefinitions())
+                .isGreaterThan(snapshot.length)
+                .isEqualTo(Snapshots.restore(snapshot).state().tables().allDefinitions());
     }
 
     @Test

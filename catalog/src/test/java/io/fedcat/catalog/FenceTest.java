@@ -139,7 +139,7 @@ class FenceTest {
         Publish toOldLog = f.publication("log", 1, 5);
 
         f.save(new DetachSource(EVENTS, f.schemaId(), "log", true));
-        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("log", "/elsewhere", 4)));
+        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("log", "/log", 4)));
         f.refuse(CLAIM_ENDED, toOldLog);
 
         f.save(new DropTable(EVENTS, f.schemaId()), Fixture.create(EVENTS, 4));

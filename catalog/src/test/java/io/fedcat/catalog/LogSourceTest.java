@@ -77,6 +77,27 @@ class LogSourceTest {
     }
 
     @Test
+    void aNameThatHasPublishedIsNotGivenToAnotherLog() {
+        takeTenAndDetach();
+        SourceSpec other = SourceSpec.log("topic", "/other", 2).startingAt(LaneVector.of(0, 10));
+
+        f.refuse(SOURCE_EXISTS, attach(other.identifiedAs("two")), "never used");
+        f.save(attach(other.at(TOPIC).startingAt(LaneVector.of(1, 11))));
+        f.refuse(SOURCE_EXISTS, publication("topic", 1, 12, "two", 1), "never used");
+    }
+
+    @Test
+    void aNameStaysUsedWhenItsLogBeginsAnewUnderAnother() {
+        takeTenAndDetach();
+        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("repaired", TOPIC, 2), LaneSet.of(1)));
+        discard("repaired");
+
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("topic", "/other", 2)), "never used");
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("topic", TOPIC, 2)), "never used");
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.rows("topic", "/other", 2)), "new name");
+    }
+
+    @Test
     void onlyTheLanesThatAreNamedMayOverlap() {
         f.save(attach(SourceSpec.log("topic", TOPIC, 2)));
         for (int lane = 0; lane < 2; lane++) {
@@ -135,20 +156,23 @@ class LogSourceTest {
                 new SchemaEdit.Widen("second", ColumnType.parse("double"))));
 
         f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("log", "/log", 1)), "lane 1");
-        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("log", "/log", 4), LaneSet.of(1)));
+        AttachSource truncated =
+                new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("log", "/log", 4), LaneSet.of(1));
+        f.refuse(SOURCE_EXISTS, truncated, "--new-from 1=");
+        f.save(truncated.withNewFrom(Map.of(1, 4L)));
         f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
 
         Source log = f.table().source("log");
         assertThat(log.marks().firstPositions(0)).isEqualTo(Map.of(idOf("early"), 4L, idOf("late"), 9L));
-        assertThat(log.marks().firstPositions(1).values())
+        assertThat(log.marks().firstPositions(1))
                 .as("the truncated lane's marks")
-                .containsOnly(0L);
+                .isEqualTo(Map.of(idOf("early"), 3L, idOf("late"), 4L));
         assertThat(log.mapping())
                 .filteredOn(field -> field.floatBelow().size() > 0)
                 .extracting(Field::column, Field::floatBelow)
                 .containsExactly(
-                        tuple(idOf("first"), LaneVector.of(4, 0, 0, 0)),
-                        tuple(idOf("second"), LaneVector.of(9, 0, 0, 0)));
+                        tuple(idOf("first"), LaneVector.of(4, 3, 0, 0)),
+                        tuple(idOf("second"), LaneVector.of(9, 4, 0, 0)));
         assertThat(log.mapping())
                 .as("the fields whose names nobody has chosen on purpose")
                 .filteredOn(field -> !field.choice().exposed())
@@ -156,7 +180,9 @@ class LogSourceTest {
                 .containsExactly(idOf("first"), idOf("second"), idOf("early"), idOf("late"));
         f.publish("log", 1, 1);
         f.save(f.alter(Fixture.add("last")));
-        assertThat(f.table().source("log").marks().firstPositions(1)).containsEntry(idOf("last"), 1L);
+        assertThat(f.table().source("log").marks().firstPositions(1))
+                .containsEntry(idOf("last"), 1L)
+                .containsEntry(idOf("late"), 4L);
     }
 
     @Test

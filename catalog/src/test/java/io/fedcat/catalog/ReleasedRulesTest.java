@@ -7,8 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * At format level 11 the state machine must answer and write as the release of that level does. The digests are what that
- * release's classes gave for the same {@link RandomTraffic}, so never take them from a later one.
+ * At a released format level the state machine must answer and write as the release of that level does. The digests are what that
+ * release's classes gave for the same commands, so never take them from a later one.
  */
 class ReleasedRulesTest {
     @ParameterizedTest
@@ -32,5 +32,19 @@ class ReleasedRulesTest {
         }
 
         assertThat(traffic.digest()).as("after %s", traffic.answers()).isEqualTo(digest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "11, 0, 3125367892",
+        "11, 1, 4130357379",
+        "12, 0, 2051730733",
+        "12, 1, 4269333243",
+        "13, 0, 2490834303",
+        "13, 1, 849165146",
+    })
+    void randomDefinitionsGiveTheSameAnswersAndSnapshots(int level, long seed, long digest) {
+        assertThat(new RandomDefinitions(Catalog.empty(FormatLevel.of(level)), seed).digestOfTables(100))
+                .isEqualTo(digest);
     }
 }

@@ -36,11 +36,15 @@ class RestoredLogsIT {
             cluster = original;
             for (String table : TABLES) {
                 create(table);
-                ingest(table, 0, 3).text();
+                // Only a name that has not published can be given to another log.
+                if (!table.equals("same_name")) {
+                    ingest(table, 0, 3).text();
+                }
             }
             create("resent");
             ingest("resent", 0, 3).text();
             run("backup create --pin 1h", backup).text();
+            ingest("same_name", 0, 3).text();
             moveRowsOutOfANewRowStore("resent");
             for (String table : List.of("noted", "unnoted", "former")) {
                 copy(place(table, "log"), place(table, "new"));

@@ -1,5 +1,6 @@
 package io.fedcat.workers;
 
+import io.fedcat.model.claim.LaneSet;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
@@ -134,9 +135,10 @@ class ResumableIngestIT extends OnOneTable {
         List<Map<String, Object>> first = failAfterOneBatch(LOG);
         shipments.commit(
                 new DetachSource(shipments.name(), shipments.table().schema().id(), LOG, true));
-        SourceSpec log = SourceSpec.log(next, dir.resolve("new-log").toString(), 4);
-        shipments.commit(
-                new AttachSource(shipments.name(), shipments.table().schema().id(), log));
+        SourceSpec log = SourceSpec.log(next, dir.resolve(next).toString(), 4);
+        // Under its old name, only the same log can return with other records.
+        Disk.deleteTree(dir.resolve(LOG));
+        shipments.commit(new AttachSource(shipments.name(), shipments.table().schema().id(), log, LaneSet.first(4)));
 
         assertIsInDoubt(next, first);
     }

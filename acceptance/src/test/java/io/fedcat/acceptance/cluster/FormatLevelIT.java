@@ -14,6 +14,17 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Headers;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -28,6 +39,30 @@ class FormatLevelIT {
 
         assertThat(testbed.client(cluster).clock().join().level()).isEqualTo(NEWEST);
         assertAt(NEWEST, cluster.node(0));
+    }
+
+    @Test
+    void anEarlierClientIsToldToUpgradeWhereItCouldNotParseTheReply() {
+        LocalCluster cluster = testbed.cluster(1);
+        FedcatClient client = testbed.client(cluster);
+        TableName table = TableName.parse("shop.orders");
+        List<ColumnSpec> columns = List.of(new ColumnSpec("id", ColumnType.parse("long"), true));
+        client.submit(Commit.of("test", new CreateTable(table, columns, List.of(SourceSpec.files("files", "/files")))))
+                .join()
+                .orThrow();
+        client.submit(new AcquireClaim(table, "files", ClaimKind.EDIT, LaneSet.NONE, "test", 600_000, false))
+                .join()
+                .orThrow();
+        Http http = new Http(cluster.node(0));
+
+        for (String path : List.of("/v1/backup", "/v1/tables/shop.orders/claims")) {
+            assertThat(http.ask(Call.get(path).with(Headers.CATALOG, "?")).text())
+                    .contains("Upgrade this client");
+            assertThat(http.ask(Call.get(path)).response().statusCode()).isEqualTo(200);
+        }
+        assertThat(http.ask(Call.get("/v1/backup").with(Headers.LEVEL, "13")).text())
+                .contains("Upgrade this client");
+        assertThat(client.claims(table).join().claims()).hasSize(1);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -23,18 +24,15 @@ import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.TakePin;
-import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
  * Decides whether a write is its sender's to make. Like fencing, this happens in log order, so nothing applies under a
  * grant or key that was revoked before it, whichever node let it in.
  */
-public record Permission(Rights rights, Claims claims, Pins pins, Tables tables) {
+public record Permission(Rights rights, Claims claims, Pins pins, Tables tables, FormatLevel level) {
     public void require(Request<?> request) {
         RequiredGrants.check(rights, request);
         if (request instanceof Commit commit) {
@@ -76,15 +74,10 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
     /** A pool may take an attached table to its owner's next snapshot, but not choose what is followed. */
     private void requireToFollow(Change change) {
         if (change instanceof AttachSource attach && attach.follows()) {
-            String wanted = Snapshot.followedIn(
-                    Objects.requireNonNull(attach.source().snapshot()).metadata());
-            boolean isFollowed = Optional.ofNullable(tables.find(attach.table()))
-                    .flatMap(state -> state.table().find(attach.source().name()))
-                    .filter(Source::showsAttachedTable)
-                    .map(source -> source.files().snapshot())
-                    .filter(old -> Snapshot.followedIn(old.metadata()).equals(wanted))
+            boolean onlyFollows = Optional.ofNullable(tables.findTable(attach.table()))
+                    .filter(table -> Following.isNextSnapshot(table, attach.source(), level))
                     .isPresent();
-            if (!isFollowed) {
+            if (!onlyFollows) {
                 rights.require(Privilege.ALTER, attach.table());
             }
         }

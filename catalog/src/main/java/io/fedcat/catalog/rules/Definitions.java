@@ -33,6 +33,7 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -114,7 +115,7 @@ final class Definitions {
                     "logs in the life of a table", state.intake().detached().size() + logs, Limits.LOGS_EVER);
             state = state.with(state.tally().plusSkipped(source.name(), neverPublishedOf(state, source)));
             TableState unadmitted = state;
-            state = LogOverlap.admit(state, source, attach, draft.hasEdited(attach.table()));
+            state = LogOverlap.admit(state, source, attach, draft.hasEdited(attach.table()), draft.level());
             KeyedRules.requireResumable(unadmitted, state.table(), state.table().source(source.name()));
         }
         define(draft, state);
@@ -155,7 +156,7 @@ final class Definitions {
         define(
                 draft,
                 switch (source.kind()) {
-                    case LOG -> withoutLog(rest, source, table);
+                    case LOG -> withoutLog(rest, source, table, draft.level());
                     case ROWS -> rest.withoutRowStore(source.name());
                     case FILES -> rest;
                 });
@@ -189,6 +190,10 @@ final class Definitions {
         if (after.kind() == SourceKind.LOG) {
             requireRecognizable(state, before, after);
             LogOverlap.requireNone(state, after);
+            if (draft.level().has(FormatLevel.LEVEL_14)
+                    && !Objects.equals(before.lanes().identity(), after.lanes().identity())) {
+                LogOverlap.requireNothingToResume(state, after, draft.level());
+            }
         }
         define(
                 draft,
@@ -326,8 +331,10 @@ final class Definitions {
     }
 
     /** A log's count stays while the table may have rows from it, since a namesake's rows are counted with those. */
-    private static TableState withoutLog(TableState rest, Source log, Table before) {
-        TableState after = rest.with(rest.intake().without(log, before));
+    private static TableState withoutLog(TableState rest, Source log, Table before, FormatLevel level) {
+        boolean keepsName =
+                before.edits().any() || (level.has(FormatLevel.LEVEL_14) && LogOverlap.hasReturned(rest, log));
+        TableState after = rest.with(rest.intake().without(log, before, keepsName));
         return hasHadLog(after, log.name()) ? after : after.with(after.tally().without(log.name()));
     }
 

@@ -109,7 +109,7 @@ final class KeyedRules {
                 ? state
                 : state.with(state.intake()
                         .withDetached(
-                                true,
+                                log -> true,
                                 log -> log.former() == null
                                         ? log
                                         : log.with(

@@ -6,6 +6,7 @@ import io.fedcat.catalog.tables.FormerLog;
 import io.fedcat.catalog.tables.LogIntake;
 import io.fedcat.catalog.tables.LogIntake.DetachedLog;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
@@ -71,7 +72,8 @@ final class LogOverlap {
      * @param state has the log as a new source
      * @param deathsCopied whether the commit has had an edit
      */
-    static TableState admit(TableState state, Source log, AttachSource attach, boolean deathsCopied) {
+    static TableState admit(
+            TableState state, Source log, AttachSource attach, boolean deathsCopied, FormatLevel level) {
         List<DetachedLog> same = state.intake().detached().stream()
                 .filter(former -> mayBeSame(log, former))
                 .toList();
@@ -80,10 +82,14 @@ final class LogOverlap {
         if (edited) {
             requireDeathsToFit(state, log, same, truncated, deathsCopied);
         }
+        boolean namesStay = level.has(FormatLevel.LEVEL_14);
+        if (namesStay) {
+            requireOwnName(state, log, same);
+        }
         // The positions of a truncated lane, from its start on, hold other records now.
         LogIntake intake = state.intake()
                 .withDetached(
-                        edited,
+                        former -> edited || (namesStay && !former.source().equals(log.name())),
                         former -> !mayBeSame(log, former)
                                 ? former
                                 : former.with(
@@ -99,7 +105,7 @@ final class LogOverlap {
         if (last == null) {
             return state.with(intake.withNewLanes(log, 0));
         }
-        Resumption resumption = new Resumption(last, log, truncated);
+        Resumption resumption = new Resumption(last, log, truncated, attach.newFrom(), level.has(FormatLevel.LEVEL_14));
         Source resumed = resumption.source(state.table().schema().columns());
         TableState after = state.with(resumed).with(intake.withAttachedAt(log.name(), resumption.attachedAt()));
         // It may have got its identity back.
@@ -110,24 +116,50 @@ final class LogOverlap {
     /** Deaths go by name. Under a used name they could hide other records, and under a new one the deleted records would come back. */
     private static void requireDeathsToFit(
             TableState state, Source log, List<DetachedLog> same, LaneSet truncated, boolean deathsCopied) {
-        List<DetachedLog> namesakes = state.intake().detached().stream()
-                .filter(former -> former.source().equals(log.name()))
-                .toList();
-        if (namesakes.isEmpty()) {
+        if (namesakesOf(state, log).isEmpty()) {
             if (!same.isEmpty() && !deathsCopied) {
                 throw ErrorCode.SOURCE_EXISTS.exception(
                         "expected an edit in the same commit, which keeps the rows that were deleted from '%s' deleted in '%s'; found none."
                                 + " 'fedcat table attach' makes one",
                         same.get(same.size() - 1).source(), log.name());
             }
-        } else if (!truncated.isEmpty()
-                || !same.containsAll(namesakes)
-                || !same.get(same.size() - 1).source().equals(log.name())) {
+        } else if (!truncated.isEmpty()) {
+            throw usedName(state, log);
+        }
+        requireOwnName(state, log, same);
+    }
+
+    /**
+     * A name returns only for its own log, and only until that log has had another. So the positions that the table has taken under a name
+     * that may return are also the origins that the name has given out, and a name's deaths are those of one log.
+     */
+    private static void requireOwnName(TableState state, Source log, List<DetachedLog> same) {
+        List<DetachedLog> namesakes = namesakesOf(state, log);
+        if (!namesakes.isEmpty()
+                && !(same.containsAll(namesakes)
+                        && same.get(same.size() - 1).source().equals(log.name()))) {
             throw usedName(state, log);
         }
     }
 
+    private static List<DetachedLog> namesakesOf(TableState state, Source log) {
+        return state.intake().detached().stream()
+                .filter(former -> former.source().equals(log.name()))
+                .toList();
+    }
+
+    /** Whether the table had this log before its present attachment. */
+    static boolean hasReturned(TableState state, Source log) {
+        return state.intake().detached().stream().anyMatch(former -> mayBeSame(log, former));
+    }
+
     private static CatalogException usedName(TableState state, Source log) {
+        if (!state.table().edits().any()) {
+            return ErrorCode.SOURCE_EXISTS.exception(
+                    "expected the name that this log had last, or one that %s has never used; found '%s', under which other records"
+                            + " have entered it. Choose a new name",
+                    state.table().name(), log.name());
+        }
         return ErrorCode.SOURCE_EXISTS.exception(
                 "expected a name that %s has never used, since it has been edited; found '%s', whose deleted rows would hide other"
                         + " records at their positions. Choose another",
@@ -135,11 +167,11 @@ final class LogOverlap {
     }
 
     /** Checks a log whose identity has just become known. Its marks cannot be given back without a new schema, nor its deaths without an edit. */
-    static void requireNothingToResume(TableState state, Source log) {
+    static void requireNothingToResume(TableState state, Source log, FormatLevel level) {
         boolean edited = state.table().edits().any();
         for (DetachedLog former : state.intake().detached()) {
             boolean namesake = former.source().equals(log.name());
-            if (edited && namesake && !mayBeSame(log, former)) {
+            if ((edited || level.has(FormatLevel.LEVEL_14)) && namesake && !mayBeSame(log, former)) {
                 throw usedName(state, log);
             }
             if ((former.former() != null || (edited && !namesake)) && mayBeSame(log, former)) {

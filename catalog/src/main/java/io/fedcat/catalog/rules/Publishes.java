@@ -4,6 +4,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.RowLane;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
@@ -31,7 +32,8 @@ final class Publishes {
         state = extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges());
         boolean hasEpochs =
                 source.kind() == SourceKind.LOG && source.lanes().revision().size() > 0;
-        draft.put(publish.identity() != null || hasEpochs ? withIdentityAndEpochs(state, publish) : state);
+        draft.put(
+                publish.identity() != null || hasEpochs ? withIdentityAndEpochs(state, publish, draft.level()) : state);
         return new Note.Published(publish.token(), Note.Stretch.of(source.name(), publish.ranges()));
     }
 
@@ -86,12 +88,12 @@ final class Publishes {
                 bounds.identity());
     }
 
-    private static TableState withIdentityAndEpochs(TableState state, Publish publish) {
+    private static TableState withIdentityAndEpochs(TableState state, Publish publish, FormatLevel level) {
         Source log = state.table().source(publish.source());
         Source after = log.with(identified(log, publish));
         if (recordsIdentity(log, publish)) {
             LogOverlap.requireNone(state, after);
-            LogOverlap.requireNothingToResume(state, after);
+            LogOverlap.requireNothingToResume(state, after, level);
         }
         return state.with(after);
     }

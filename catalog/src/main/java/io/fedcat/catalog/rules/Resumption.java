@@ -21,14 +21,16 @@ import java.util.Map;
  * fails again, and skips no new record. With its marks, a record that comes back reads as it did.
  *
  * @param fresh the new source, as if the table had never had this log
- * @param truncated the lanes that hold other records now. Nothing that was known of their records applies.
+ * @param truncated the lanes that hold other records now.
+ * @param newFrom where the new records of some of them begin
+ * @param refusesDoubt whether that must be said of each lane whose marks may concern its old records
  */
-record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
+record Resumption(FormerLog former, Source fresh, LaneSet truncated, Map<Integer, Long> newFrom, boolean refusesDoubt) {
     /** @param columns the table's present ones */
     Source source(List<Column> columns) {
         requireLanesWithRecords();
         LaneBounds bounds = bounds();
-        LaneVector published = withoutTruncated(bounds.end());
+        LaneVector published = published(bounds);
         Map<Integer, Integer> formerIndexes = new HashMap<>();
         List<Column> formerColumns = former.table().schema().columns();
         for (int i = 0; i < formerColumns.size(); i++) {
@@ -52,7 +54,7 @@ record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
                 Field before = former.log().mapping().get(index);
                 field = before.keptIn(field.since()).withFloatBelow(LaneVector.EMPTY);
                 boolean widened = isFloat(formerColumns.get(index)) && !isFloat(columns.get(i));
-                LaneVector floatBelow = widened ? published : withoutTruncated(before.floatBelow());
+                LaneVector floatBelow = ofOldRecords(widened ? published : before.floatBelow());
                 if (!bounds.start().hasReached(floatBelow)) {
                     floatMarks += floatBelow.size();
                     Limits.atMost("lanes times widened float columns", floatMarks, Limits.FLOAT_MARKS_PER_LOG);
@@ -66,8 +68,8 @@ record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
         MarkChain marks = former.log()
                 .marks()
                 .without(unmarked)
-                .map(this::withoutTruncated)
-                .plus(added, published)
+                .map(fresh.lanes().count(), (lane, mark) -> ofOldRecords((int) lane, mark))
+                .plus(added, added.isEmpty() ? published : ofOldRecords(published))
                 .notPassedBy(bounds.start());
         return fresh.with(bounds).with(mapping, marks);
     }
@@ -103,8 +105,34 @@ record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
         return new LaneBounds(given.start(), end.build(), revision.build(), identity);
     }
 
-    /** Cuts a mark to the lanes that the log has now, and leaves nothing of it in those that were truncated. */
-    private LaneVector withoutTruncated(LaneVector mark) {
+    /** How far each lane has been published, before any truncation. */
+    private LaneVector published(LaneBounds bounds) {
+        LaneVector.Editor ends = bounds.end().edit(bounds.count());
+        truncated.stream()
+                .takeWhile(lane -> lane < bounds.count())
+                .forEach(lane ->
+                        ends.set(lane, lane < before().count() ? before().end().get(lane) : 0));
+        return ends.build();
+    }
+
+    private long ofOldRecords(int lane, long mark) {
+        if (!truncated.contains(lane)) {
+            return mark;
+        }
+        if (refusesDoubt
+                && !newFrom.containsKey(lane)
+                && mark > fresh.lanes().start().get(lane)) {
+            throw ErrorCode.SOURCE_EXISTS.exception(
+                    "expected to be told where the new records of lane %d begin, since a column was added or widened after its records"
+                            + " below %d; found no --new-from %d=POSITION. Those below that position read as they did. The log of the"
+                            + " election or of the restore says where it is",
+                    lane, mark, lane);
+        }
+        return Math.min(mark, newFrom.getOrDefault(lane, 0L));
+    }
+
+    /** Cuts a mark to the lanes that the log has now, and to the old records of those that were truncated. */
+    private LaneVector ofOldRecords(LaneVector mark) {
         int lanes = Math.min(mark.size(), fresh.lanes().count());
         if (truncated.isEmpty() && lanes == mark.size()) {
             return mark;
@@ -113,9 +141,7 @@ record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
         for (int lane = mark.nextDifference(LaneVector.EMPTY, 0);
                 lane < lanes;
                 lane = mark.nextDifference(LaneVector.EMPTY, lane + 1)) {
-            if (!truncated.contains(lane)) {
-                kept.set(lane, mark.get(lane));
-            }
+            kept.set(lane, ofOldRecords(lane, mark.get(lane)));
         }
         return kept.build();
     }

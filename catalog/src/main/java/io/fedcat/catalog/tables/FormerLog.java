@@ -36,6 +36,11 @@ public record FormerLog(Table table, LaneVector attachedAt) {
         return TableState.of(table, 0).estimatedBytes() + (long) Long.BYTES * attachedAt.size();
     }
 
+    /** What {@link #estimatedBytes} leaves out. Each former log has its own copy of the columns once it has been written and read. */
+    long bytesOfDefinition() {
+        return TableCharges.ofColumns(table.schema().columns()) + TableCharges.definitionOf(log());
+    }
+
     void write(ByteWriter out) {
         TableDelta.write(TableName.write(out, table.name()), TableDelta.blank(table.name()), table);
         VectorDelta.write(out, LaneVector.EMPTY, attachedAt);

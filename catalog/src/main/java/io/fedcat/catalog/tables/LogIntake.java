@@ -12,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.VectorDelta;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +73,13 @@ public record LogIntake(
                 isZero(first) ? firstPositions.minus(log) : firstPositions.plus(log, first), detached, formerKeys);
     }
 
-    /** @param keepNames whether to remember also the logs that left no row, as an edited table must */
-    public LogIntake withDetached(boolean keepNames, UnaryOperator<DetachedLog> change) {
+    /** @param keepsName whether a log must be remembered even if it has left no row */
+    public LogIntake withDetached(Predicate<DetachedLog> keepsName, UnaryOperator<DetachedLog> change) {
         return new LogIntake(
                 firstPositions,
                 detached.stream()
                         .map(change)
-                        .filter(log -> keepNames || log.matters())
+                        .filter(log -> keepsName.test(log) || log.matters())
                         .toList(),
                 formerKeys);
     }
@@ -93,8 +94,12 @@ public record LogIntake(
         return withAttachedAt(log.name(), editor.build());
     }
 
-    /** Notes that a log is detached. The rows that it still shows leave the table, so they may be taken again. */
-    public LogIntake without(Source log, Table table) {
+    /**
+     * Notes that a log is detached. The rows that it still shows leave the table, so they may be taken again.
+     *
+     * @param keepsName whether it must be remembered even if it has published nothing
+     */
+    public LogIntake without(Source log, Table table, boolean keepsName) {
         LaneBounds lanes = log.lanes();
         LaneVector first = attachedAt(log);
         LaneVector.Editor editor = LaneVector.EMPTY.edit(lanes.count());
@@ -107,7 +112,7 @@ public record LogIntake(
         DetachedLog gone = new DetachedLog(log.name(), log.location(), lanes.identity(), editor.build(), former);
         return new LogIntake(
                 firstPositions.minus(log.name()),
-                gone.matters() || table.edits().any()
+                gone.matters() || keepsName
                         ? Stream.concat(detached.stream(), Stream.of(gone)).toList()
                         : detached,
                 keysWith(formerKeys, log, table.schema().columns()));
@@ -152,6 +157,12 @@ public record LogIntake(
             bytes += (long) Long.BYTES * first.size();
         }
         return bytes;
+    }
+
+    long bytesOfFormerDefinitions() {
+        return detached.stream()
+                .mapToLong(log -> log.former == null ? 0 : log.former.bytesOfDefinition())
+                .sum();
     }
 
     void write(ByteWriter out) {

@@ -3,6 +3,7 @@ package io.fedcat.catalog.tables;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
@@ -43,12 +44,10 @@ record TableCharges(Shares definitions, Shares workingState) {
     private static final long ITEM_BYTES = 100;
 
     /** Either is null if the table did not exist. */
-    TableCharges changed(String namespace, @Nullable TableState before, @Nullable TableState after) {
+    TableCharges changed(String namespace, @Nullable TableState before, @Nullable TableState after, FormatLevel level) {
         Change change = new Change(before, after);
         long defined = change.in(state -> state.table().name(), name -> TABLE_BYTES + Shares.bytesOf(name.toString()))
-                + change.in(
-                        state -> state.table().schema().columns(),
-                        columns -> 2 * PackedList.of(Column.PACKING, columns).bytes())
+                + change.in(state -> state.table().schema().columns(), TableCharges::ofColumns)
                 + change.inSources(TableCharges::haveSameDefinition, TableCharges::definitionOf)
                 + change.in(
                         TableState::marks,
@@ -60,6 +59,9 @@ record TableCharges(Shares definitions, Shares workingState) {
                         names ->
                                 names.stream().mapToLong(TableCharges::itemWith).sum())
                 + change.in(TableState::intake, LogIntake::estimatedBytes)
+                + (level.has(FormatLevel.LEVEL_14)
+                        ? change.in(TableState::intake, LogIntake::bytesOfFormerDefinitions)
+                        : 0)
                 + change.in(TableState::retiredKeys, RetiredKeys::bytes);
         long working = change.inSources((was, is) -> false, TableCharges::workingStateOf)
                 + change.in(
@@ -69,6 +71,11 @@ record TableCharges(Shares definitions, Shares workingState) {
         return defined == 0 && working == 0
                 ? this
                 : new TableCharges(definitions.plus(namespace, defined), workingState.plus(namespace, working));
+    }
+
+    TableCharges raised(TableState table, FormatLevel from, FormatLevel to) {
+        String namespace = table.name().namespace();
+        return changed(namespace, null, table, to).changed(namespace, table, null, from);
     }
 
     void write(FrameWriter out) throws IOException {
@@ -94,7 +101,11 @@ record TableCharges(Shares definitions, Shares workingState) {
         return source.bounds() instanceof LaneBounds lanes ? lanes.count() : 0;
     }
 
-    private static long definitionOf(Source source) {
+    static long ofColumns(List<Column> columns) {
+        return 2 * PackedList.of(Column.PACKING, columns).bytes();
+    }
+
+    static long definitionOf(Source source) {
         return SOURCE_BYTES
                 + Shares.bytesOf(source.name())
                 + Shares.bytesOf(source.location())

@@ -227,17 +227,17 @@ public final class Tables {
     }
 
     /** What one table adds to {@link #definitions}. It reads the whole table. */
-    public long definitionsOf(TableName name) {
-        return chargesOf(name).definitions().total() + departures.bytesOf(name);
+    public long definitionsOf(TableName name, FormatLevel level) {
+        return chargesOf(name, level).definitions().total() + departures.bytesOf(name);
     }
 
     /** What one table adds to {@link #workingState}. It reads the whole table. */
-    public long workingStateOf(TableName name) {
-        return chargesOf(name).workingState().total();
+    public long workingStateOf(TableName name, FormatLevel level) {
+        return chargesOf(name, level).workingState().total();
     }
 
-    private TableCharges chargesOf(TableName name) {
-        return TableCharges.NONE.changed(name.namespace(), null, find(name));
+    private TableCharges chargesOf(TableName name, FormatLevel level) {
+        return TableCharges.NONE.changed(name.namespace(), null, find(name), level);
     }
 
     /** Those that have tables. */
@@ -309,7 +309,7 @@ public final class Tables {
                 after == null ? dropped.plus(name, version) : before == null ? dropped.minus(name) : dropped,
                 departures,
                 after == null ? lastId : Math.max(lastId, after.id()),
-                charges.changed(name.namespace(), before, after));
+                charges.changed(name.namespace(), before, after, level));
     }
 
     public Departures departures() {
@@ -328,6 +328,16 @@ public final class Tables {
                 .map(state -> PackedTable.ifSmall(state, FormatLevel.NEWEST))
                 .toList();
         return new Tables(catalogId, LiveTables.of(restored, Tables::inTurn), dropped, departures, version, charges);
+    }
+
+    /** Charges the tables as a higher level does. That differs only for those with detached logs, which are never packed. */
+    public Tables raised(FormatLevel from, FormatLevel to) {
+        TableCharges raised = charges;
+        for (TableName name : unpackedNames()) {
+            TableState table = get(name);
+            raised = table.intake().detached().isEmpty() ? raised : raised.raised(table, from, to);
+        }
+        return new Tables(catalogId, live, dropped, departures, lastId, raised);
     }
 
     /** Packs a few of the tables that have not changed since that version. */
@@ -368,7 +378,7 @@ public final class Tables {
         TableCharges charges = TableCharges.NONE;
         for (long left = in.item().number(); left > 0; left--) {
             TableState state = TableState.read(in.item());
-            charges = charges.changed(state.name().namespace(), null, state);
+            charges = charges.changed(state.name().namespace(), null, state, in.level());
             tables.add(PackedTable.ifSmall(state, in.level().max(FormatLevel.OLDEST)));
         }
         return new Tables(

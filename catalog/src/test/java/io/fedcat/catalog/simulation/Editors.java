@@ -76,6 +76,7 @@ final class Editors {
                         hasSameSchema(now, cut)
                                 && now.find(spec.name()).isEmpty()
                                 && !world.truth(cut.name()).detachedRowStores.contains(spec.name())
+                                && !world.truth(cut.name()).publishedLogs.contains(spec.name())
                                 && IntStream.range(0, spec.lanes())
                                         .noneMatch(lane -> world.truth(cut.name())
                                                 .repeatsAnOrigin(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What one table should read as. Moving rows never touches it, which is the point. */
 final class Truth {
     final Set<String> detachedRowStores = new HashSet<>();
+    final Set<String> publishedLogs = new HashSet<>();
 
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Row> rows = new TreeMap<>();

@@ -77,6 +77,9 @@ final class Writers {
                 after -> ranges.forEach(range -> {
                     if (log) {
                         showRecords(after, after.source(source.name()), range);
+                        if (range.length() > 0) {
+                            world.truth(cut.name()).publishedLogs.add(source.name());
+                        }
                     } else {
                         insertRows(dice, cut, source, range, LaneBounds.revisionAfter(range.revision(), token));
                     }

@@ -1,5 +1,6 @@
 package io.fedcat.cli.table;
 
+import static io.fedcat.client.Blocking.await;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
@@ -11,6 +12,7 @@ import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.cli.support.Text;
 import io.fedcat.engines.splits.TableNames;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
@@ -203,7 +205,7 @@ public final class TableCommand extends CatalogCommand {
                             split = ",",
                             description =
                                     "Where the new records of a truncated lane begin. It is needed if rows at or after the lane's"
-                                            + " start were deleted or updated. Those below this position stay so.")
+                                            + " start were deleted or updated, or are older than a column. Those below this position read as they did.")
                     @Nullable
                     Map<Integer, Long> newFrom,
             @Mixin NoticeOption notice)
@@ -214,20 +216,23 @@ public final class TableCommand extends CatalogCommand {
         }
         SourceSpec source =
                 checked(List.of(stores.resolve(given, this::clusterId)), probe).get(0);
-        Outcome<Receipt.Committed> outcome = editor(notice).edit(name, requireNonNullElse(newFrom, Map.of()), table -> {
+        Map<Integer, Long> firstNew = requireNonNullElse(newFrom, Map.of());
+        boolean keepsMarks = await(catalog().clock()).level().has(FormatLevel.LEVEL_14);
+        Outcome<Receipt.Committed> outcome = editor(notice).edit(name, firstNew, table -> {
             requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
             return new AttachSource(
-                    name,
-                    table.schema().id(),
-                    probe.marked(source),
-                    truncated != null,
-                    requireNonNullElse(truncated, LaneSet.NONE),
-                    false);
+                            name,
+                            table.schema().id(),
+                            probe.marked(source),
+                            truncated != null,
+                            requireNonNullElse(truncated, LaneSet.NONE),
+                            false)
+                    .withNewFrom(keepsMarks ? firstNew : Map.of());
         });
         report(saved(outcome), "Attached " + source.name());
-        if (truncated != null) {
+        if (truncated != null && !keepsMarks) {
             note(
-                    "warning: in the lanes that begin anew, a record shows what it holds under each key, even if it is older than the column");
+                    "warning: below format level 14, in the lanes that begin anew, a record shows what it holds under each key, even if it is older than the column");
         }
         if (source.kind() == SourceKind.LOG && !probe.skipped) {
             new LogHandover(catalog(), name, user(), this::note).holdResumedRecords(source.name());

@@ -78,6 +78,7 @@ public final class MemoryCatalog {
         Step step;
         CompletableFuture<Void> waiting;
         synchronized (this) {
+            catalog.level().require(submission.request().levelToEnter(), "this request");
             step = current()
                     .apply(new Command.Submit(
                             nowMs(), submission.id(), submission.fingerprint(), submission.request(), Identity.ANYONE));

@@ -1,6 +1,7 @@
 package io.fedcat.model.access;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.FormatLevel;
 import java.util.Locale;
 
 /** What a {@link Grant} allows. */
@@ -27,6 +28,11 @@ public enum Privilege {
                 || (other == READ && this != MONITOR)
                 || (other == WRITE && (this == POOL || this == EDIT))
                 || (other == EDIT && this == POOL);
+    }
+
+    /** The level that brought it. */
+    public FormatLevel level() {
+        return this == EDIT ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
     }
 
     @JsonValue

@@ -39,13 +39,18 @@ public record Alter(
                 .reduce(noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST, FormatLevel::max);
     }
 
+    @Override
+    public FormatLevel levelOfTexts() {
+        return edits.stream()
+                .map(edit ->
+                        edit instanceof SchemaEdit.Remap remap ? LogField.levelOf(remap.field()) : FormatLevel.OLDEST)
+                .reduce(FormatLevel.OLDEST, FormatLevel::max);
+    }
+
     private static FormatLevel levelOf(SchemaEdit edit) {
         if (edit instanceof SchemaEdit.Add add) {
             return add.type().level();
         }
-        if (edit instanceof SchemaEdit.Widen widen) {
-            return widen.type().level();
-        }
-        return edit instanceof SchemaEdit.Remap remap ? LogField.levelOf(remap.field()) : FormatLevel.OLDEST;
+        return edit instanceof SchemaEdit.Widen widen ? widen.type().level() : FormatLevel.OLDEST;
     }
 }

@@ -56,4 +56,9 @@ public sealed interface Change
     default FormatLevel level() {
         return FormatLevel.OLDEST;
     }
+
+    /** See {@link io.fedcat.model.request.Request#levelToEnter}. */
+    default FormatLevel levelOfTexts() {
+        return FormatLevel.OLDEST;
+    }
 }

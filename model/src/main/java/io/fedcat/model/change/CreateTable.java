@@ -50,4 +50,9 @@ public record CreateTable(
                         columns.stream().map(column -> column.type().level()))
                 .reduce(upsert == null ? FormatLevel.OLDEST : FormatLevel.LEVEL_12, FormatLevel::max);
     }
+
+    @Override
+    public FormatLevel levelOfTexts() {
+        return sources.stream().map(SourceSpec::levelOfTexts).reduce(FormatLevel.OLDEST, FormatLevel::max);
+    }
 }

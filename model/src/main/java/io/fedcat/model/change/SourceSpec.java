@@ -118,9 +118,10 @@ public record SourceSpec(
 
     /** See {@link io.fedcat.model.change.Change#level}. */
     public FormatLevel level() {
-        if (badRecords != null) {
-            return FormatLevel.LEVEL_12;
-        }
+        return badRecords == null ? FormatLevel.OLDEST : FormatLevel.LEVEL_12;
+    }
+
+    FormatLevel levelOfTexts() {
         return snapshot != null && Snapshot.describesFields(snapshot.metadata())
                 ? FormatLevel.LEVEL_12
                 : mapping.values().stream().map(LogField::levelOf).reduce(FormatLevel.OLDEST, FormatLevel::max);

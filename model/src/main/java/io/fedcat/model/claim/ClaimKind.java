@@ -1,6 +1,7 @@
 package io.fedcat.model.claim;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.FormatLevel;
 import java.util.Locale;
 
 /** What a claim allows. A lane has at most one live claim of each kind. */
@@ -16,6 +17,11 @@ public enum ClaimKind {
     POOL,
     /** To edit the table's rows. It is taken on the table's first file store of its own. Others' corrections wait meanwhile. */
     EDIT;
+
+    /** The level that brought it. */
+    public FormatLevel level() {
+        return this == EDIT ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+    }
 
     @JsonValue
     @Override

@@ -1,5 +1,6 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.Claim;
 import java.util.List;
 
@@ -7,5 +8,11 @@ import java.util.List;
 public record ClaimList(long clockMs, List<Claim> claims) {
     public ClaimList {
         claims = List.copyOf(claims);
+    }
+
+    /** Refuses a client that does not know one of the kinds. */
+    public ClaimList readableBy(FormatLevel client) {
+        claims.forEach(claim -> client.requireOfClient(claim.kind().level(), "these claims"));
+        return this;
     }
 }

@@ -36,6 +36,6 @@ public record AcquireClaim(
 
     @Override
     public FormatLevel level() {
-        return kind == ClaimKind.EDIT ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
+        return kind.level();
     }
 }

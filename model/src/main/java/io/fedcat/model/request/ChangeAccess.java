@@ -4,7 +4,6 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Grant;
-import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.Omittable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,8 +48,7 @@ public record ChangeAccess(
     @Override
     public FormatLevel level() {
         return Stream.concat(addGrants.stream(), removeGrants.stream())
-                        .anyMatch(grant -> grant.privilege() == Privilege.EDIT)
-                ? FormatLevel.LEVEL_12
-                : FormatLevel.OLDEST;
+                .map(grant -> grant.privilege().level())
+                .reduce(FormatLevel.OLDEST, FormatLevel::max);
     }
 }

@@ -42,6 +42,15 @@ public record Commit(String author, List<Change> changes) implements Request<Rec
         return needed;
     }
 
+    @Override
+    public FormatLevel levelToEnter() {
+        FormatLevel needed = level();
+        for (int i = 0; i < changes.size(); i++) {
+            needed = needed.max(changes.get(i).levelOfTexts());
+        }
+        return needed;
+    }
+
     private static int rangesIn(Change change) {
         if (change instanceof HandOff handOff) {
             return handOff.ranges().size()

@@ -29,4 +29,12 @@ public sealed interface Request<R extends Receipt>
     default FormatLevel level() {
         return FormatLevel.OLDEST;
     }
+
+    /**
+     * The level that a node demands where this enters. It also counts texts to which a later level gave a meaning, such as the key {@code
+     * json_text(note)}. The state machine must not refuse those, since a leader of an earlier release has saved them as plain texts.
+     */
+    default FormatLevel levelToEnter() {
+        return level();
+    }
 }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.LongBinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -112,17 +113,45 @@ public final class MarkChain {
                 .toArray());
     }
 
-    /** @param change drops lanes or sets them to 0, and is given the oldest mark and each later one's rise */
-    public MarkChain map(UnaryOperator<LaneVector> change) {
-        List<Link> changed = links.stream()
-                .map(link -> link.rises()
-                        ? Link.between(link.column(), LaneVector.EMPTY, change.apply(link.raise(LaneVector.EMPTY)))
-                        : link)
-                .toList();
-        return isEmpty() ? NONE : new MarkChain(change.apply(oldest), PackedList.of(Link.PACKING, changed), null);
+    /**
+     * Cuts every mark to so many lanes, and changes its positions.
+     *
+     * @param change is given a lane and each position but 0 that a mark has in it
+     */
+    public MarkChain map(int lanes, LongBinaryOperator change) {
+        if (isEmpty()) {
+            return NONE;
+        }
+        long[] before = new long[lanes];
+        long[] after = new long[lanes];
+        UnaryOperator<LaneVector> nextRise = rise -> {
+            int size = Math.min(rise.size(), lanes);
+            LaneVector.Editor changed = LaneVector.EMPTY.edit(size);
+            for (int lane = rise.nextDifference(LaneVector.EMPTY, 0);
+                    lane < size;
+                    lane = rise.nextDifference(LaneVector.EMPTY, lane + 1)) {
+                before[lane] += rise.get(lane);
+                long position = change.applyAsLong(lane, before[lane]);
+                if (position != after[lane]) {
+                    changed.set(lane, position - after[lane]);
+                }
+                after[lane] = position;
+            }
+            return changed.build();
+        };
+        LaneVector first = nextRise.apply(oldest);
+        List<Link> changed = new ArrayList<>();
+        for (Link link : links) {
+            changed.add(
+                    link.rises()
+                            ? Link.between(
+                                    link.column(), LaneVector.EMPTY, nextRise.apply(link.raise(LaneVector.EMPTY)))
+                            : link);
+        }
+        return new MarkChain(first, PackedList.of(Link.PACKING, changed), null);
     }
 
-    /** Without those that every lane has passed. Ends only rise, so the first that must stay ends the search. */
+    /** Without those that every lane has passed. The first that must stay ends the search. */
     public MarkChain notPassedBy(LaneVector start) {
         int passed = 0;
         for (LaneVector mark = oldest; passed < links.size(); passed++) {

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  */
 public record Snapshot(long id, String metadata, long schemaId) {
     private static final int MAX_TOKEN_DIGITS = 18;
+    private static final String TABLE_UUID = "#table=";
 
     /** Whether somebody else wrote it. Every snapshot that fedcat writes carries a token, and no attached one may. */
     public boolean wasAttached() {
@@ -33,6 +34,13 @@ public record Snapshot(long id, String metadata, long schemaId) {
     public static String followedIn(String metadata) {
         int start = metadata.indexOf("&follow=", metadata.lastIndexOf('/'));
         return start < 0 || !describesFields(metadata) ? "" : metadata.substring(start);
+    }
+
+    /** The UUID of the attached Iceberg table. It is empty if the text names none. */
+    public static String tableUuidIn(String metadata) {
+        int start = metadata.lastIndexOf(TABLE_UUID);
+        int end = metadata.indexOf('&', start);
+        return start < 0 || end < 0 ? "" : metadata.substring(start + TABLE_UUID.length(), end);
     }
 
     /**

@@ -181,7 +181,8 @@ final class ApiLoop extends VerticleBase {
             case ACCESS -> reads::access;
             case CLOCK -> reads::clock;
             case READY -> reads::ready;
-            case BACKUP -> exchange -> reads.whenFresh(exchange, confirmed -> shared.backups.send(exchange));
+            case BACKUP ->
+                exchange -> reads.whenFresh(exchange, confirmed -> shared.backups.send(exchange, confirmed.level()));
             case VOTERS -> writes::listVoters;
             case ADD_VOTER -> writes::addVoter;
             case REMOVE_VOTER -> writes::removeVoter;

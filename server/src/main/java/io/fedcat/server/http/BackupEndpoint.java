@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.query.Payload;
 import io.fedcat.server.query.Query;
@@ -36,7 +37,8 @@ final class BackupEndpoint {
     }
 
     /** @param exchange a request that has passed the read barrier */
-    void send(HttpExchange exchange) {
+    void send(HttpExchange exchange, FormatLevel level) {
+        exchange.parserLevel().requireOfClient(level, "a backup");
         if (!room.tryAcquire()) {
             throw ErrorCode.OVERLOADED.exception("this node is sending %d backups already", MAX_AT_ONCE);
         }

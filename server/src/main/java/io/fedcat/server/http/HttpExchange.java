@@ -108,6 +108,13 @@ final class HttpExchange implements RouteParameters {
         return named == null ? FormatLevel.OLDEST : FormatLevel.of(parseNumber("Fedcat-Level", named));
     }
 
+    /** The level for replies on which only fedcat's own earlier clients would fail. A tool such as curl sends neither header. */
+    FormatLevel parserLevel() {
+        return request.getHeader(Headers.LEVEL) == null && request.getHeader(Headers.CATALOG) == null
+                ? FormatLevel.NEWEST
+                : clientLevel();
+    }
+
     String pathPart(String name) {
         return requireNonNull(pathParts.get(name));
     }

@@ -179,7 +179,10 @@ final class ReadEndpoints {
                 exchange,
                 () -> JsonReply.collect(
                         runner.run(
-                                query.askedBy(exchange.clientLevel()),
+                                query.askedBy(
+                                        query.kind() == Query.Kind.CLAIMS
+                                                ? exchange.parserLevel()
+                                                : exchange.clientLevel()),
                                 exchange.rights(),
                                 exchange.requester().authorization()),
                         memory),
@@ -234,7 +237,7 @@ final class ReadEndpoints {
     void access(HttpExchange exchange) {
         whenFresh(exchange, confirmed -> {
             Access access = confirmed.access();
-            answerOffLoop(exchange, () -> access.listFor(exchange.rights()));
+            answerOffLoop(exchange, () -> access.listFor(exchange.rights()).readableBy(exchange.parserLevel()));
         });
     }
 

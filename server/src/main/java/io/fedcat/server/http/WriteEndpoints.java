@@ -254,7 +254,7 @@ final class WriteEndpoints {
         @Override
         public boolean step(CatalogView fresh) {
             // The leader may be of an earlier release, which would call the request malformed.
-            fresh.level().require(submission.request().level(), "this request");
+            fresh.level().require(submission.request().levelToEnter(), "this request");
             if (fresh instanceof Catalog whole && whole.remembers(submission.id())) {
                 succeed(EncodedOutcome.ofRetry(whole, sender, submission));
             } else {

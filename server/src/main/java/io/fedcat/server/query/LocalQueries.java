@@ -51,7 +51,7 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
                 json(monitor.health().troubled(catalog, table -> asker.has(Privilege.READ, table), query.limit()));
             case PINS -> json(visibleTo(asker, catalog.pins()));
             case RESTORES -> json(catalog.restores(query.pageAfter(), query.limit()));
-            case CLAIMS -> json(catalog.claims(query.table()));
+            case CLAIMS -> json(catalog.claims(query.table()).readableBy(query.client()));
             case PROGRESS -> json(catalog.progress(query.table()));
             case ROW_COUNTS -> json(catalog.rowCounts(query.table()));
             case RETENTION ->

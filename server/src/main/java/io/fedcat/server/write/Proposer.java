@@ -102,7 +102,7 @@ public final class Proposer {
         long bytes = submission.bytes().length + groupBytes + HeapLimiter.growth(submission.request());
         try {
             // A voter of an earlier release would halt at a request that it cannot read.
-            machine.catalog().level().require(submission.request().level(), "this request");
+            machine.catalog().level().require(submission.request().levelToEnter(), "this request");
             requireRoomInHeap(submission);
             heap.requireRoom(submission.request());
         } catch (CatalogException full) {

@@ -7,6 +7,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.attach.ExistingTable;
@@ -69,17 +70,16 @@ public final class LakeFollower extends Worker {
             return false;
         }
         Stores stores = context.stores();
-        stores.allowedLocations().require(table.name(), source, followed.catalog());
+        FileStore files = stores.files(table, table.source(source));
         if (owners == null || !owners.table().equals(followed)) {
             owners = new RestCatalog(followed, stores.settings());
         }
         Snapshot attached = Objects.requireNonNull(table.source(source).files().snapshot());
-        String metadata = owners.currentMetadata();
+        String metadata = owners.currentMetadataFor(table.name(), table.source(source));
         if (unchanged.equals(List.of(metadata, attached))) {
             return false;
         }
-        Optional<ExistingTable> later =
-                stores.files(table, table.source(source)).inspectLater(attached, metadata);
+        Optional<ExistingTable> later = files.inspectLater(attached, metadata);
         if (later.isEmpty()) {
             unchanged = List.of(metadata, attached);
             return false;
@@ -90,7 +90,10 @@ public final class LakeFollower extends Worker {
     /** Returns false if the table's definition has changed meanwhile. */
     private boolean replace(Table table, ExistingTable later) {
         context.stores().allowedLocations().require(table.name(), source, later.location());
-        SourceSpec spec = new ColumnMatcher(later, table, Map.of(), List.of()).asSource(source);
+        // Only whoever may alter the table gives a source another location.
+        SourceSpec spec = new ColumnMatcher(later, table, Map.of(), List.of())
+                .asSource(source)
+                .at(table.source(source).location());
         try {
             catalog.save(
                     List.of(AttachSource.replacing(table.name(), table.schema().id(), spec)));

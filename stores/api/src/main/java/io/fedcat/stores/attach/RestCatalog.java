@@ -2,6 +2,9 @@ package io.fedcat.stores.attach;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.error.StoreException;
@@ -28,6 +31,7 @@ import java.util.stream.Stream;
  * could otherwise name classes to load and hosts to send credentials to. One thread at a time may use it.
  */
 public final class RestCatalog {
+    private static final System.Logger LOG = System.getLogger(RestCatalog.class.getName());
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int MAX_REPLY_BYTES = 32 << 20;
     private static final int OK = 200;
@@ -38,6 +42,13 @@ public final class RestCatalog {
     private static final class Shared {
         static final HttpClient HTTP =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    }
+
+    /** What the catalog has told a caller whose credentials it took. */
+    private static final class AnswerException extends StoreException {
+        AnswerException(String message) {
+            super(message);
+        }
     }
 
     private record Reply(int status, String body) {
@@ -77,10 +88,39 @@ public final class RestCatalog {
         }
         String metadata = get(tablePath + "?snapshots=refs").text("/metadata-location");
         if (metadata.isEmpty()) {
-            throw new StoreException("expected %s to name the metadata file of %s; found none in its answer"
+            throw new AnswerException("expected %s to name the metadata file of %s; found none in its answer"
                     .formatted(table.catalog(), table.name()));
         }
         return metadata;
+    }
+
+    /**
+     * As {@link #currentMetadata}, for a source that a tenant has defined. The process asks with its own credentials, so a failure
+     * tells the tenant nothing of a table that is not theirs, not even whether it exists.
+     *
+     * @throws StoreException if the list of locations does not allow the table
+     */
+    public String currentMetadataFor(TableName follower, Source source) {
+        AllowedLocations list = settings.locations();
+        list.require(follower, source.name(), source.location());
+        if (list.allowsEverything() || !list.allows(follower, table.catalog())) {
+            list.require(follower, source.name(), table.place());
+            return currentMetadata();
+        }
+        String withheld;
+        try {
+            String metadata = currentMetadata();
+            if (metadata.startsWith(source.location() + "/") || list.allows(follower, metadata)) {
+                return metadata;
+            }
+            withheld = "the list of locations does not allow " + metadata;
+        } catch (AnswerException answer) {
+            withheld = String.valueOf(answer.getMessage());
+        }
+        LOG.log(System.Logger.Level.WARNING, "%s cannot follow %s: %s".formatted(follower, table.name(), withheld));
+        throw new StoreException(
+                "expected the REST catalog %s to have the table %s at a location that %s may open; found none. The log of this process says more"
+                        .formatted(table.catalog(), table.name(), follower));
     }
 
     private static String configured(Reply config, String key, String otherwise) {
@@ -131,15 +171,12 @@ public final class RestCatalog {
 
     private Reply requireOk(Reply reply, String what) {
         if (reply.status() != OK) {
-            throw new StoreException("could not get %s from the REST catalog %s: status %d. %.300s%s"
-                    .formatted(
-                            what,
-                            table.catalog(),
-                            reply.status(),
-                            reply.text("/error/message"),
-                            TOKEN_EXPIRED.contains(reply.status())
-                                    ? " Set a 'token' or a 'credential' for its URL in the file that FEDCAT_STORES_FILE names"
-                                    : ""));
+            String refusal = "could not get %s from the REST catalog %s: status %d. %.300s"
+                    .formatted(what, table.catalog(), reply.status(), reply.text("/error/message"));
+            throw TOKEN_EXPIRED.contains(reply.status())
+                    ? new StoreException(refusal
+                            + " Set a 'token' or a 'credential' for its URL in the file that FEDCAT_STORES_FILE names")
+                    : new AnswerException(refusal);
         }
         return reply;
     }

@@ -43,6 +43,11 @@ public record RestTable(String catalog, String warehouse, String name) {
                 parts.group(1), URLDecoder.decode(parts.group(2), UTF_8), URLDecoder.decode(parts.group(3), UTF_8));
     }
 
+    /** How a list of locations names it. No URL has the {@code #}, and neither part has a slash, so none can pass for another. */
+    String place() {
+        return catalog + "#" + encoded(warehouse) + "/" + name.replace("/", "%2F");
+    }
+
     /** Below the catalog's prefix. */
     String path(String namespaceSeparator) {
         List<String> levels =

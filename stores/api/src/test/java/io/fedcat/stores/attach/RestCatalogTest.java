@@ -1,16 +1,24 @@
 package io.fedcat.stores.attach;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,6 +57,37 @@ class RestCatalogTest {
         assertThatThrownBy(() -> new RestTable("http://me:secret@localhost", "", "a.b"))
                 .hasMessageContaining("without a user")
                 .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void aTenantLearnsNothingOfATableThatIsNotTheirs() {
+        assertThat(follow("", "a.b.c d", "/lake", url)).isEqualTo("/lake/7.json");
+
+        String hidden = catchThrowable(() -> follow("", "a.b.c d", "/own", url)).getMessage();
+        assertThat(hidden).doesNotContain("/lake");
+        assertThatThrownBy(() -> follow("", "a.b.none", "/own", url))
+                .hasMessage(requireNonNull(hidden).replace("c d", "none"))
+                .hasNoCause();
+    }
+
+    @Test
+    void anEntryMayNameTheWarehouseAndTheTables() {
+        assertThat(follow("w", "a.b.c d", "/lake", url + "#w/{namespace}.*")).isEqualTo("/lake/7.json");
+        server.stop(0);
+
+        assertThatThrownBy(() -> follow("w", "b.c", "/lake", url + "#w/{namespace}.*"))
+                .hasMessageContaining("'a.t=" + url + "#w/b.c'");
+        assertThatThrownBy(() -> follow("w/a.", "b.c", "/lake", url + "#w/{namespace}.*"))
+                .hasMessageContaining("may not open");
+    }
+
+    private String follow(String warehouse, String name, String location, String entry) {
+        StoreSettings settings = new StoreSettings(Map.of(url, Map.of("token", "0")))
+                .confinedTo(AllowedLocations.of(List.of(location, entry)));
+        return new RestCatalog(new RestTable(url, warehouse, name), settings)
+                .currentMetadataFor(
+                        TableName.parse("a.t"),
+                        new Source("history", SourceKind.FILES, location, 0, List.of(), FileBounds.NONE));
     }
 
     @Test
