@@ -1117,7 +1117,7 @@ components:
         count: {$ref: "#/components/schemas/Number", description: "The edits so far, but for those of a screening publisher."}
         reset_at: {$ref: "#/components/schemas/Number", description: The count after the last edit with `reset`.}
         set_aside: {$ref: "#/components/schemas/Number", description: How many bad records publishers have ever set aside.}
-        written: {$ref: "#/components/schemas/Number", description: "The rows that edits have added. Their origins are the positions below this in lane 0 of `fedcat-sql`."}
+        written: {$ref: "#/components/schemas/Number", description: "The rows that edits have added. Their origins are the positions below this in `fedcat-sql`, each in the lane of its edit's author."}
         dead: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/DeadFile"}}
     DeadFile:
       type: object
@@ -1293,6 +1293,7 @@ components:
         rows: {$ref: "#/components/schemas/Number", description: Those of the manifest.}
         reset: {type: boolean, description: "Lets `dead` hold fewer origins than it absorbs, so that rows may return."}
         screened: {$ref: "#/components/schemas/Identifier", description: "A log that the change before this one publishes to, under the same token. The edit kills only positions of that publish, and needs no edit claim."}
+        author: {type: string, enum: [statement, load, record], description: "Its rows are in lane 0, 1 or 2 of `fedcat-sql`, and in lane 0 without this. It needs format level 14. Once an edit of a keyed table has named one, every later one must."}
         graves: {$ref: "#/components/schemas/Text", description: "A file of the keys that were deleted from a keyed table. It is listed as a dead file of 0 origins."}
     Alter:
       description: Changes the schema and every mapping together.

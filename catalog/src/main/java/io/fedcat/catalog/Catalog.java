@@ -10,6 +10,7 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
+import io.fedcat.catalog.tables.Authorship;
 import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
@@ -318,6 +319,11 @@ public final class Catalog implements CatalogView {
                 found.formerSources(),
                 found.tally().backedUp(),
                 found.tally().correctedAt());
+    }
+
+    /** Whether edits have added rows in the lanes of other authors than statements. */
+    public boolean hasRowsOfOtherAuthors(TableName name) {
+        return state.tables().get(name).tally().authorship() == Authorship.ROWS_BEYOND_LANE_0;
     }
 
     public PinList pins() {

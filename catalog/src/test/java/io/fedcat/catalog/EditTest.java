@@ -2,6 +2,7 @@ package io.fedcat.catalog;
 
 import static io.fedcat.catalog.Fixture.EVENTS;
 import static io.fedcat.catalog.Fixture.assertRefused;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,17 +15,20 @@ import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
@@ -171,6 +175,26 @@ class EditTest {
         f.save(new CreateTable(EVENTS, Fixture.COLUMNS, sources, new UpsertSpec(List.of(), null, 0)));
 
         f.refuse(ErrorCode.CLAIM_MISMATCH, f.publication("log", 0, 10), "an edit earlier in the commit");
+    }
+
+    @Test
+    void onceAnEditOfAKeyedTableHasNamedItsAuthorEachMust() {
+        f.save(new DetachSource(EVENTS, f.schemaId(), "rows"));
+        f.save(
+                edit(1, 0, 0),
+                new SetUpsert(
+                        EVENTS,
+                        f.schemaId(),
+                        Json.read("{}".getBytes(UTF_8), UpsertSpec.class),
+                        f.lanes("log").end()));
+        f.save(edit(1, 1, 0));
+        f.save(edit(1, 1, 0).by(Author.STATEMENT));
+        assertThat(f.catalog.hasRowsOfOtherAuthors(EVENTS)).isFalse();
+        f.save(edit(1, 1, 0).by(Author.RECORD));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        f.refuse(ErrorCode.UNKNOWN_ROUTE, edit(1, 0, 0), "Upgrade this client");
+        assertThat(f.catalog.hasRowsOfOtherAuthors(EVENTS)).isTrue();
     }
 
     @Test

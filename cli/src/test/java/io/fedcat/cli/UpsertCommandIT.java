@@ -23,6 +23,20 @@ class UpsertCommandIT extends LoadedTables {
         assertThat(rows()).containsExactly("1,placed", "2,placed");
     }
 
+    @Test
+    void aLoadedRowLosesToALaterRecord() throws IOException {
+        create(COLUMNS, "upsert: {}").text();
+        run("table upsert --off", table).text();
+        run("load " + table, write("history.csv", "id,version,status\n" + FIRST + "\n"))
+                .text();
+        ingest("1,1,shipped");
+
+        run("table upsert --drop-duplicates", table).text();
+
+        assertThat(rows()).containsExactly("1,shipped", "2,placed");
+        run("verify", table).text();
+    }
+
     private void createWithAnUpdateAndADelete() throws IOException {
         create(COLUMNS, "upsert: {order_by: [version]}").text();
         ingest(FIRST + "\n1,2,shipped");

@@ -1,6 +1,5 @@
 package io.fedcat.workers;
 
-import io.fedcat.model.claim.LaneSet;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
@@ -11,6 +10,7 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.disk.Disk;
@@ -131,14 +131,15 @@ class ResumableIngestIT extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {LOG, "fresh"})
-    void rowsThatWereDiscardedWithTheirLogAreNeitherSkippedNorRepeated(String next) {
+    void rowsThatWereDiscardedWithTheirLogAreNeitherSkippedNorRepeated(String next) throws IOException {
         List<Map<String, Object>> first = failAfterOneBatch(LOG);
         shipments.commit(
                 new DetachSource(shipments.name(), shipments.table().schema().id(), LOG, true));
         SourceSpec log = SourceSpec.log(next, dir.resolve(next).toString(), 4);
         // Under its old name, only the same log can return with other records.
         Disk.deleteTree(dir.resolve(LOG));
-        shipments.commit(new AttachSource(shipments.name(), shipments.table().schema().id(), log, LaneSet.first(4)));
+        shipments.commit(
+                new AttachSource(shipments.name(), shipments.table().schema().id(), log, LaneSet.first(4)));
 
         assertIsInDoubt(next, first);
     }

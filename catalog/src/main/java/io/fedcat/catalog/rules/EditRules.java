@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.history.Summaries;
+import io.fedcat.catalog.tables.Authorship;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Correct;
@@ -36,6 +37,8 @@ final class EditRules {
             Fence.require(draft.claims(), edit.token(), table, store, ClaimKind.EDIT);
             requireNoEditSince(table, edit.editsBefore());
             requireNoCorrectionSince(state, edit.readAt());
+            requireAuthor(state, edit);
+            state = state.with(state.tally().after(edit));
             draft.edited(table.name());
         } else {
             requirePublished(draft, table, table.source(edit.screened()), edit.token());
@@ -73,6 +76,15 @@ final class EditRules {
             throw ErrorCode.CLAIM_HELD.exception(
                     "expected no edit of %s to be under way; found token %d, held by '%s'. Wait for it to end, then read a new cut",
                     table.name(), editor.token(), editor.holder());
+        }
+    }
+
+    /** An editor that reads the level after its cut is never refused, since no edit has been saved since that cut. */
+    private static void requireAuthor(TableState state, Edit edit) {
+        if (edit.author() == null && state.table().keyed() && state.tally().authorship() != Authorship.NONE) {
+            throw ErrorCode.UNKNOWN_ROUTE.exception(
+                    "expected an edit of the keyed table %s to name its author, as an earlier one has; found none. Upgrade this client",
+                    state.name());
         }
     }
 

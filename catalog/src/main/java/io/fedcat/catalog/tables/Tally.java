@@ -1,6 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.report.BackedUpLanes;
@@ -29,28 +30,51 @@ public record Tally(
         TreePMap<String, Long> skipped,
         TreePMap<String, LaneVector> countedFrom,
         List<BackedUpLanes> backedUp,
-        long correctedAt) {
-    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of(), 0);
+        long correctedAt,
+        Authorship authorship) {
+    private static final List<Authorship> AUTHORSHIPS = List.of(Authorship.values());
+
+    static final Tally NONE =
+            new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of(), 0, Authorship.NONE);
 
     public Tally plusDeleted(long rows) {
-        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp, correctedAt);
+        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp, correctedAt, authorship);
     }
 
     public Tally withCorrectionAt(long version) {
-        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, version);
+        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, version, authorship);
+    }
+
+    public Tally after(Edit edit) {
+        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, correctedAt, authorship.after(edit));
     }
 
     public Tally plusNotIngested(String rowStore, LongStream positions) {
-        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom, backedUp, correctedAt);
+        return new Tally(
+                deleted,
+                plus(notIngested, rowStore, positions),
+                skipped,
+                countedFrom,
+                backedUp,
+                correctedAt,
+                authorship);
     }
 
     public Tally plusSkipped(String log, LongStream positions) {
-        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp, correctedAt);
+        return new Tally(
+                deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp, correctedAt, authorship);
     }
 
     /** Gives up the count of a log's earlier positions, so that the later ones can still be accounted for. */
     public Tally countingAnew(String log, LaneVector from) {
-        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from), backedUp, correctedAt);
+        return new Tally(
+                deleted,
+                notIngested,
+                skipped.minus(log),
+                countedFrom.plus(log, from),
+                backedUp,
+                correctedAt,
+                authorship);
     }
 
     /** @param table as the backup has it */
@@ -66,7 +90,7 @@ public record Tally(
         List<BackedUpLanes> all = Stream.concat(
                         backedUp.stream(), Stream.of(new BackedUpLanes(restoredAt, ends, revisions)))
                 .toList();
-        return new Tally(deleted, notIngested, skipped, countedFrom, all, correctedAt);
+        return new Tally(deleted, notIngested, skipped, countedFrom, all, correctedAt, authorship);
     }
 
     /** For a backup of an earlier release, which stopped counting a log for good. */
@@ -98,7 +122,8 @@ public record Tally(
                 skipped.minus(source),
                 countedFrom.minus(source),
                 backedUp.stream().map(lanes -> lanes.without(source)).toList(),
-                correctedAt);
+                correctedAt,
+                authorship);
     }
 
     /** For a table from a backup that has no counts. They are as high as they can have been, so that no sound table fails. */
@@ -134,6 +159,9 @@ public record Tally(
         if (out.level().has(FormatLevel.LEVEL_12)) {
             out.number(correctedAt);
         }
+        if (out.level().has(FormatLevel.LEVEL_14)) {
+            out.number(AUTHORSHIPS.indexOf(authorship));
+        }
     }
 
     private static void writeVectors(ByteWriter out, Map<String, LaneVector> bySource) {
@@ -167,7 +195,8 @@ public record Tally(
                 tally.skipped,
                 countedFrom,
                 backedUp,
-                in.level().has(FormatLevel.LEVEL_12) ? in.number() : 0);
+                in.level().has(FormatLevel.LEVEL_12) ? in.number() : 0,
+                in.level().has(FormatLevel.LEVEL_14) ? in.oneOf(AUTHORSHIPS) : Authorship.NONE);
     }
 
     private static boolean startsAboveZero(Source log) {

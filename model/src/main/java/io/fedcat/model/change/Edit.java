@@ -4,6 +4,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.TableName;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param screened a log that the same commit has just published to, under the same token. The edit then kills only positions of that
  *     publish, which no cut has shown. So it needs no edit claim and no {@code editsBefore}, and conflicts with no other edit.
  * @param graves a file of the keys that were deleted from a keyed table. It is listed as a dead file without origins.
+ * @param author whose lane its rows are in. It is absent below format level 14, and the rows are then in lane 0.
  */
 public record Edit(
         TableName table,
@@ -43,7 +45,8 @@ public record Edit(
         @Omittable long rows,
         @Omittable boolean reset,
         @Omittable @Nullable String screened,
-        @Omittable @Nullable String graves)
+        @Omittable @Nullable String graves,
+        @Omittable @Nullable Author author)
         implements Change, Fenced {
     public Edit {
         Limits.identifier("a source name", source);
@@ -88,7 +91,21 @@ public record Edit(
             long rows,
             boolean reset,
             @Nullable String screened) {
-        this(table, source, token, schemaId, editsBefore, readAt, absorbs, dead, manifest, rows, reset, screened, null);
+        this(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                null,
+                null);
     }
 
     /** What a table's edits are once this one has been saved. */
@@ -126,7 +143,8 @@ public record Edit(
                 rows,
                 true,
                 screened,
-                graves);
+                graves,
+                author);
     }
 
     /** This edit with a file of graves, or with none, in place of these. */
@@ -134,11 +152,42 @@ public record Edit(
         List<String> all = Stream.concat(absorbs.stream(), replaced.stream().map(DeadFile::path))
                 .toList();
         return new Edit(
-                table, source, token, schemaId, editsBefore, readAt, all, dead, manifest, rows, reset, screened, path);
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                all,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                path,
+                author);
+    }
+
+    public Edit by(Author named) {
+        return new Edit(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                graves,
+                named);
     }
 
     @Override
     public FormatLevel level() {
-        return FormatLevel.LEVEL_12;
+        return author == null ? FormatLevel.LEVEL_12 : FormatLevel.LEVEL_14;
     }
 }

@@ -180,7 +180,7 @@ final class ReadEndpoints {
                 () -> JsonReply.collect(
                         runner.run(
                                 query.askedBy(
-                                        query.kind() == Query.Kind.CLAIMS
+                                        query.kind() == Query.Kind.CLAIMS || query.kind() == Query.Kind.ROW_COUNTS
                                                 ? exchange.parserLevel()
                                                 : exchange.clientLevel()),
                                 exchange.rights(),

@@ -38,6 +38,10 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
             // An earlier collector would pass over the dead files.
             collected.requireReadableBy(query.client());
         }
+        if (query.kind() == Query.Kind.ROW_COUNTS && catalog.hasRowsOfOtherAuthors(query.table())) {
+            // An earlier 'verify' would report those rows as lost.
+            query.client().requireOfClient(FormatLevel.LEVEL_14, "the row counts of " + query.table());
+        }
         return switch (query.kind()) {
             case TABLES ->
                 json(

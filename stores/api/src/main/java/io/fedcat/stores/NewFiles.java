@@ -3,6 +3,7 @@ package io.fedcat.stores;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
 import java.util.List;
 
 /** Data files that any threads write under one token, and that are then listed together. Each method that writes one returns its path. */
@@ -13,8 +14,8 @@ public interface NewFiles {
     /** Writes one file with all the rows of some of the store's, in their order. */
     String merge(List<DataFile> files);
 
-    /** Copies a {@linkplain ParquetFiles#stage staged} file, and gives its rows the origins of an edit's, from a position on. */
-    String copyNumbered(DataFile staged, long firstPosition);
+    /** Copies a {@linkplain ParquetFiles#stage staged} file, and gives its rows the origins of an edit's, from one on. */
+    String copyNumbered(DataFile staged, Origin first);
 
     Manifest manifestOf(List<String> written);
 

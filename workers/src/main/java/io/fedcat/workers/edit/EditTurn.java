@@ -62,7 +62,7 @@ public final class EditTurn implements AutoCloseable {
         // The last editor may have been killed before it could, or there may have been none.
         context.stores().files(table, home).savedEdits().note(turn.token(), table.edits());
         checked = table;
-        return new StagedEdit(context.stores(), table, turn.token());
+        return new StagedEdit(context.stores(), table, turn.token(), turn.level());
     }
 
     public long token() {

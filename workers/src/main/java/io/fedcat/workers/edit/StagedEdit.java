@@ -2,7 +2,9 @@ package io.fedcat.workers.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Edit;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Manifest;
@@ -15,6 +17,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,16 +31,35 @@ public final class StagedEdit {
     private final Stores stores;
     private final Table table;
     private final long token;
+    private final FormatLevel level;
+    private final Author author;
 
-    StagedEdit(Stores stores, Table table, long token) {
+    /** @param level as read after the table */
+    StagedEdit(Stores stores, Table table, long token, FormatLevel level) {
+        this(stores, table, token, level, Author.STATEMENT);
+    }
+
+    private StagedEdit(Stores stores, Table table, long token, FormatLevel level, Author author) {
+        this.level = level;
+        this.author = author;
         this.stores = stores;
         this.table = table;
         this.token = token;
     }
 
     /** For a salvage, which holds every claim and has made the checks that a damaged store can pass. */
-    public static StagedEdit ofSalvage(Stores stores, Table left, long token) {
-        return new StagedEdit(stores, left, token);
+    public static StagedEdit ofSalvage(Stores stores, Table left, long token, FormatLevel level) {
+        return new StagedEdit(stores, left, token, level);
+    }
+
+    /** The same for another author than a statement. Below format level 14 that makes no difference. */
+    public StagedEdit by(Author other) {
+        return level.has(FormatLevel.LEVEL_14) ? new StagedEdit(stores, table, token, level, other) : this;
+    }
+
+    /** That of one of the rows that it adds, by its number among them. */
+    public Origin originOf(long row) {
+        return new Origin(Edits.SOURCE, author.lane(), table.edits().written() + row);
     }
 
     /** As read under the edit claim. */
@@ -60,14 +82,12 @@ public final class StagedEdit {
         return write(
                 killed,
                 store -> added.flatMap(rows -> store.write(
-                        token,
-                        Projection.all(table, table.editStore().orElseThrow()),
-                        numbered(rows, table.edits().written()))),
+                        token, Projection.all(table, table.editStore().orElseThrow()), numbered(rows))),
                 readAt,
                 graves);
     }
 
-    /** @param writing gives its rows the origins from {@link Edits#written} on */
+    /** @param writing gives its rows the origins from {@link #originOf} */
     public Edit adding(Function<FileStore, Optional<Manifest>> writing) {
         return write(DeadSet.NONE, writing, 0, new Graves(0));
     }
@@ -81,7 +101,7 @@ public final class StagedEdit {
                 ? null
                 : store.deadFiles().write(token, killed.plus(stores.deadRows().of(table, absorbed)));
         Optional<Manifest> manifest = writing.apply(store);
-        Edit edit = new Edit(
+        Edit unnamed = new Edit(
                 table.name(),
                 home.name(),
                 token,
@@ -94,6 +114,7 @@ public final class StagedEdit {
                 manifest.map(Manifest::rows).orElse(0L),
                 false,
                 null);
+        Edit edit = level.has(FormatLevel.LEVEL_14) ? unnamed.by(author) : unnamed;
         return graves.size() == 0 ? edit : withGraves(edit, store.deadFiles(), table, graves);
     }
 
@@ -129,8 +150,8 @@ public final class StagedEdit {
         return listed.subList(kept, listed.size());
     }
 
-    private static BatchReader numbered(BatchReader rows, long first) {
-        AtomicLong next = new AtomicLong(first);
-        return rows.map(batch -> batch.numbered(Edits.SOURCE, next.getAndAdd(batch.size())));
+    private BatchReader numbered(BatchReader rows) {
+        AtomicLong next = new AtomicLong();
+        return rows.map(batch -> batch.numbered(originOf(next.getAndAdd(batch.size()))));
     }
 }

@@ -59,13 +59,13 @@ final class Completions {
 
     private final Table table;
     private final boolean isDebezium;
-    private final long firstPosition;
+    private final Origin first;
     private final List<Partial> partials = new ArrayList<>();
 
-    Completions(Table table) {
+    Completions(Table table, Origin first) {
         this.table = table;
         this.isDebezium = table.schema().recordFormat() == Upsert.Format.DEBEZIUM;
-        this.firstPosition = table.edits().written();
+        this.first = first;
     }
 
     int size() {
@@ -103,7 +103,7 @@ final class Completions {
         DeadSet.Builder stored = new DeadSet.Builder();
         partials.stream()
                 .flatMap(partial -> Stream.ofNullable(partial.base))
-                .filter(base -> !base.source().equals(Edits.SOURCE) || base.position() < firstPosition)
+                .filter(base -> !base.source().equals(Edits.SOURCE) || base.position() < first.position())
                 .forEach(stored::add);
         Map<Origin, List<@Nullable Object>> bases = new ConcurrentHashMap<>();
         new LiveRows(stores, TableScan.of(withRecords)).forThose(stored.build(), batch -> {
@@ -130,7 +130,7 @@ final class Completions {
     }
 
     private Origin originOf(int partial) {
-        return new Origin(Edits.SOURCE, 0, firstPosition + partial);
+        return first.plus(partial);
     }
 
     private static boolean isPlaceholder(BatchColumn column, int row) {

@@ -1,5 +1,6 @@
 package io.fedcat.workers.keyed;
 
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
@@ -14,13 +15,14 @@ public final class Duplicates {
 
     /**
      * The row with the highest order stays. Among equals it is one that a statement wrote, then one of the table's present log, and then
-     * the last of the highest lane.
+     * the last of the highest lane. A loaded row comes last.
      *
      * @param table with the schema that it is to have
      */
     public static DeadSet of(Stores stores, Table table) {
         Comparator<Version> byAge = Comparator.comparing(Version::order)
-                .thenComparing(Version::wasWrittenByAnEdit)
+                .thenComparing(Version::isOfAStatement)
+                .thenComparing(version -> version.origin().author() != Author.LOAD)
                 .thenComparing(version -> table.find(version.origin().source()).isPresent())
                 .thenComparing(
                         Version::origin,

@@ -3,6 +3,7 @@ package io.fedcat.workers.keyed;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
@@ -32,12 +33,17 @@ record LiveRows(Stores stores, TableScan scan) {
         return new LiveRows(stores, TableScan.of(table).select(KeyReader.columnsOf(table.schema())));
     }
 
+    /** @param unused how many of them name no row, since an edit's position is in only one author's lane */
+    record Issued(DeadSet origins, long unused) {}
+
     /** The origins that one cut of a keyed table has issued since an earlier one with the same log. */
-    static DeadSet between(Table earlier, Table later) {
+    static Issued between(Table earlier, Table later) {
         DeadSet.Builder issued = new DeadSet.Builder();
-        issued.add(
-                Edits.SOURCE,
-                LaneRange.of(0, earlier.edits().written(), later.edits().written()));
+        long from = earlier.edits().written();
+        long to = later.edits().written();
+        for (Author author : Author.values()) {
+            issued.add(Edits.SOURCE, LaneRange.of(author.lane(), from, to));
+        }
         for (Source log : later.sources()) {
             for (int lane = 0;
                     log.kind() == SourceKind.LOG && lane < log.lanes().count();
@@ -51,7 +57,7 @@ record LiveRows(Stores stores, TableScan scan) {
                                 log.lanes().end().get(lane)));
             }
         }
-        return issued.build();
+        return new Issued(issued.build(), (Author.values().length - 1) * (to - from));
     }
 
     void forAll(Consumer<Batch> action) {
@@ -60,6 +66,11 @@ record LiveRows(Stores stores, TableScan scan) {
 
     /** Passes on the rows with these origins. It begins with the newest rows, and ends once it has found all. */
     void forThose(DeadSet origins, Consumer<Batch> action) {
+        forThose(new Issued(origins, 0), action);
+    }
+
+    void forThose(Issued issued, Consumer<Batch> action) {
+        DeadSet origins = issued.origins();
         DeadSet wanted =
                 origins.isEmpty() ? origins : origins.minus(stores.deadRows().of(scan.table()));
         if (wanted.isEmpty()) {
@@ -71,7 +82,7 @@ record LiveRows(Stores stores, TableScan scan) {
                         ? -Snapshot.tokenIn(file.file().path())
                         : Long.MIN_VALUE))
                 .toList();
-        AtomicLong missing = new AtomicLong(wanted.size());
+        AtomicLong missing = new AtomicLong(wanted.size() - issued.unused());
         for (int from = 0; from < likely.size() && missing.get() > 0; from = 2 * from + 1) {
             readAll(likely.subList(from, Math.min(likely.size(), 2 * from + 1)), batch -> {
                 Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * position that holds no winning row. One thread may use it.
  */
 public final class Resolution {
+    private final StagedEdit staged;
     private final Table table;
     private final Source log;
     private final KeyIndex index;
@@ -49,17 +51,17 @@ public final class Resolution {
     private long outdated;
 
     /**
-     * @param table as read under the edit claim
-     * @param index is brought to that cut, and then only read
+     * @param index is brought to the edit's cut, and then only read
      */
-    public Resolution(Table table, Source log, ChangeRecords format, KeyIndex index) {
+    public Resolution(StagedEdit edit, Source log, ChangeRecords format, KeyIndex index) {
+        this.staged = edit.by(Author.RECORD);
+        this.table = edit.table();
         int orderColumns = table.schema().orderColumns().size();
-        this.table = table;
         this.log = log;
         this.index = index;
         this.format = format;
         this.keys = new KeyReader(table.schema(), table.schema().columns());
-        this.completions = new Completions(table);
+        this.completions = new Completions(table, staged.originOf(0));
         this.rows = new KeyMap(orderColumns);
         this.gravesByKey = new KeyMap(orderColumns);
         this.graves = new Graves(orderColumns);
@@ -104,7 +106,7 @@ public final class Resolution {
      *
      * @param setAside the new positions that another edit of that commit kills
      */
-    public Edit stage(Stores stores, StagedEdit staged, DeadSet setAside) {
+    public Edit stage(Stores stores, DeadSet setAside) {
         Optional<BatchReader> completed = completions.rows(stores, withRecords());
         return staged.of(killed.build().minus(index.dead()).minus(setAside), completed, 0, graves);
     }
@@ -171,13 +173,13 @@ public final class Resolution {
         }
         // A replay may have brought a record without an order back, which the later ones must then replace and delete
         // again.
-        boolean isBack = live != null && (deletes || !live.order().isKnown()) && !live.wasWrittenByAnEdit();
+        boolean isBack = live != null && (deletes || !live.order().isKnown()) && !live.isOfAStatement();
         if (!isBack && (isBuried(order, index.grave(key)) || isBuried(order, gravesByKey.get(key)))) {
             return true;
         }
         int comparison = live == null ? 1 : order.compareTo(live.order());
         return comparison < 0
-                || (comparison == 0 && !deletes && requireNonNull(live).wasWrittenByAnEdit());
+                || (comparison == 0 && !deletes && requireNonNull(live).isOfAStatement());
     }
 
     /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */

@@ -8,11 +8,13 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
@@ -213,7 +215,7 @@ public final class Load {
     private Optional<Problem> commit(
             Staging staging, List<DataFile> staged, List<Section> sections, List<Section> input) {
         try (EditTurn turn = EditTurn.await(context, catalog.table())) {
-            StagedEdit files = turn.begin();
+            StagedEdit files = turn.begin().by(Author.LOAD);
             Table table = loadable(files.table());
             if (!staging.fits(table)) {
                 return Optional.of(new Problem(
@@ -231,7 +233,7 @@ public final class Load {
                     : Optional.of(copy(
                             staged,
                             store.newFiles(turn.token(), Projection.all(table, Editor.homeOf(table)), staging.layout()),
-                            table.edits().written())));
+                            files.originOf(0))));
             SetProgress note = history.adding(sections);
             String what = "a load of " + edit.rows() + " rows";
 
@@ -239,14 +241,14 @@ public final class Load {
         }
     }
 
-    private static Manifest copy(List<DataFile> staged, NewFiles into, long firstPosition) {
+    private static Manifest copy(List<DataFile> staged, NewFiles into, Origin first) {
         long[] positions = new long[staged.size()];
         Arrays.setAll(
                 positions,
                 file -> file == 0
-                        ? firstPosition
+                        ? 0
                         : positions[file - 1] + staged.get(file - 1).rows());
         return into.manifestOf(
-                THREADS.map(staged.size(), file -> into.copyNumbered(staged.get(file), positions[file])));
+                THREADS.map(staged.size(), file -> into.copyNumbered(staged.get(file), first.plus(positions[file]))));
     }
 }

@@ -147,12 +147,12 @@ final class Resolver {
                         ErrorCode.BOUND_BEHIND,
                         "expected the table as it was when its new records were read; found it changed"));
             }
-            Resolution resolution = new Resolution(table, table.source(log.name()), changes.format(), keys);
+            Resolution resolution = new Resolution(staged, table.source(log.name()), changes.format(), keys);
             grown.forEach(range -> resolution.add(range, changes.read(range)));
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
-            Edit edit = resolution.stage(context.stores(), staged, setAside);
+            Edit edit = resolution.stage(context.stores(), setAside);
             Publish publish = new Publish(
                     table.name(), log.name(), turn.token(), table.schema().id(), grown, changes.identity());
             String what = positions(grown) + " positions"

@@ -1,5 +1,6 @@
 package io.fedcat.workers.salvage;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.Fold;
@@ -43,20 +44,22 @@ final class KeyedSalvage {
     }
 
     /** @param changes the rest of the commit */
-    static Edit editFor(Stores stores, Table table, long token, List<Change> changes) {
+    static Edit editFor(Stores stores, Table table, long token, FormatLevel level, List<Change> changes) {
         Table left = changes.stream().reduce(table, KeyedSalvage::without, (one, other) -> other);
         Edit edit = changes.stream()
                 .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
                 .findAny()
-                .map(publish -> resolve(stores, left, token, publish))
-                .orElseGet(() -> StagedEdit.ofSalvage(stores, left, token).killing(DeadSet.NONE));
+                .map(publish -> resolve(stores, left, token, level, publish))
+                .orElseGet(
+                        () -> StagedEdit.ofSalvage(stores, left, token, level).killing(DeadSet.NONE));
         return edit.resetting();
     }
 
-    private static Edit resolve(Stores stores, Table left, long token, Publish publish) {
+    private static Edit resolve(Stores stores, Table left, long token, FormatLevel level, Publish publish) {
         Source log = left.source(publish.source());
         ChangeRecords format = ChangeRecords.of(left, log);
-        Resolution resolution = new Resolution(left, log, format, new KeyIndex(stores, new KeyMemory()));
+        StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, level);
+        Resolution resolution = new Resolution(staged, log, format, new KeyIndex(stores, new KeyMemory()));
         SettingAside bad = new SettingAside(stores, left, log.name(), publish.token());
         Projection columns = format.decoded().asking(log.setsAside() ? bad : Undecodable.STOP);
         for (LaneRange range : publish.ranges()) {
@@ -64,7 +67,7 @@ final class KeyedSalvage {
             resolution.add(kept, stores.log(left, log).batches(kept, columns));
         }
         bad.save();
-        return resolution.stage(stores, StagedEdit.ofSalvage(stores, left, token), DeadSet.NONE);
+        return resolution.stage(stores, DeadSet.NONE);
     }
 
     /** The table less what a change gives up. */

@@ -92,6 +92,7 @@ public final class TableSalvager {
                                     context.stores(),
                                     table,
                                     turns.token(table.editStore().orElseThrow(), ClaimKind.EDIT),
+                                    new TableClient(context).level(),
                                     changes));
                 }
                 changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));

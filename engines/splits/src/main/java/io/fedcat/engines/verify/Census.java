@@ -154,7 +154,9 @@ final class Census {
         return counts.values().stream().mapToLong(Long::longValue).sum();
     }
 
+    /** The authors' lanes share their positions. */
     private Runs runsOf(Lane lane) {
-        return seen.computeIfAbsent(lane, none -> new Runs());
+        return seen.computeIfAbsent(
+                lane.source().equals(Edits.SOURCE) ? new Lane(Edits.SOURCE, 0) : lane, none -> new Runs());
     }
 }

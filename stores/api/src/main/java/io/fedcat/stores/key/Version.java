@@ -1,6 +1,6 @@
 package io.fedcat.stores.key;
 
-import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.Author;
 import io.fedcat.stores.row.Origin;
 
 /** One version of a key's row. */
@@ -14,8 +14,8 @@ public record Version(Origin origin, Order order) {
         return origin.lane() < 0;
     }
 
-    public boolean wasWrittenByAnEdit() {
-        return origin.source().equals(Edits.SOURCE);
+    public boolean isOfAStatement() {
+        return origin.author() == Author.STATEMENT;
     }
 
     /** On a tie it is this one. */

@@ -123,18 +123,20 @@ public final class Batch {
         return withColumns(all);
     }
 
-    /** The same rows, with consecutive origins in lane 0 of a source. */
-    public Batch numbered(String source, long first) {
-        return ofOrigins(source, first, size).withColumns(columns);
+    /** The same rows, with consecutive origins from one on. */
+    public Batch numbered(Origin first) {
+        return ofOrigins(first, size).withColumns(columns);
     }
 
-    /** Rows without columns, with consecutive origins in lane 0 of a source. */
-    public static Batch ofOrigins(String source, long first, int rows) {
+    /** Rows without columns, with consecutive origins from one on. */
+    public static Batch ofOrigins(Origin first, int rows) {
         String[] sources = new String[rows];
-        Arrays.fill(sources, source);
+        Arrays.fill(sources, first.source());
+        int[] lanes = new int[rows];
+        Arrays.fill(lanes, first.lane());
         long[] positions = new long[rows];
-        Arrays.setAll(positions, row -> first + row);
-        return new Batch(rows, List.of(), sources, new int[rows], positions, positions);
+        Arrays.setAll(positions, row -> first.position() + row);
+        return new Batch(rows, List.of(), sources, lanes, positions, positions);
     }
 
     public Batch withPositions(IntToLongFunction ofRow) {

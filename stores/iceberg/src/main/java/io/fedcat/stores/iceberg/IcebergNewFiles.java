@@ -10,6 +10,7 @@ import io.fedcat.stores.NewFiles;
 import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +55,8 @@ final class IcebergNewFiles implements NewFiles {
     }
 
     @Override
-    public String copyNumbered(DataFile staged, long firstPosition) {
-        return save(draft -> draft.addNumbered(new LocalFileIO(), staged, firstPosition));
+    public String copyNumbered(DataFile staged, Origin first) {
+        return save(draft -> draft.addNumbered(new LocalFileIO(), staged, first));
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.model.table.Edits;
 import io.fedcat.stores.Sha256;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -118,23 +118,23 @@ public final class Draft implements AutoCloseable {
         addFile(io, file, null);
     }
 
-    /** As {@link #addFile}, but the rows get the origins of an edit's, from a position on. */
-    public void addNumbered(FileIO io, io.fedcat.stores.DataFile file, long firstPosition) {
-        addFile(io, file, new AtomicLong(firstPosition));
+    /** As {@link #addFile}, but the rows get the origins of an edit's, from one on. */
+    public void addNumbered(FileIO io, io.fedcat.stores.DataFile file, Origin first) {
+        addFile(io, file, new AtomicReference<>(first));
     }
 
-    private void addFile(FileIO io, io.fedcat.stores.DataFile file, @Nullable AtomicLong nextPosition) {
+    private void addFile(FileIO io, io.fedcat.stores.DataFile file, @Nullable AtomicReference<Origin> nextOrigin) {
 
         Optional<OwnFile> opened = OwnFile.open(io, file, fields);
         if (opened.isEmpty()) {
             try (BatchReader rows = ParquetReader.throughDuckDb(io, file, fields)) {
-                addAll(rows.map(numbering(nextPosition)));
+                addAll(rows.map(numbering(nextOrigin)));
             }
             return;
         }
 
         try (OwnFile own = opened.get()) {
-            add(own, nextPosition);
+            add(own, nextOrigin);
         }
     }
 
@@ -142,29 +142,30 @@ public final class Draft implements AutoCloseable {
         add(own, null);
     }
 
-    private static UnaryOperator<Batch> numbering(@Nullable AtomicLong nextPosition) {
+    private static UnaryOperator<Batch> numbering(@Nullable AtomicReference<Origin> nextOrigin) {
         return batch ->
-                nextPosition == null ? batch : batch.numbered(Edits.SOURCE, nextPosition.getAndAdd(batch.size()));
+                nextOrigin == null ? batch : batch.numbered(nextOrigin.getAndUpdate(next -> next.plus(batch.size())));
     }
 
-    private void add(OwnFile own, @Nullable AtomicLong nextPosition) {
-        int copied = leaves.size() - (nextPosition == null ? 0 : FileField.ORIGIN_FIELDS);
+    private void add(OwnFile own, @Nullable AtomicReference<Origin> nextOrigin) {
+        int copied = leaves.size() - (nextOrigin == null ? 0 : FileField.ORIGIN_FIELDS);
         for (RowGroup group : own.groups()) {
             long rows = group.getNum_rows();
             // A staged file is a whole one, so its small groups have no neighbours.
             boolean staysWhole =
-                    nextPosition != null || rows >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
+                    nextOrigin != null || rows >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
             if (staysWhole && own.hasFirstLeaves(copied)) {
                 endGroup();
-                List<Batch> origins =
-                        nextPosition == null ? List.of() : originsFrom(nextPosition.getAndAdd(rows), rows);
+                List<Batch> origins = nextOrigin == null
+                        ? List.of()
+                        : originsFrom(nextOrigin.getAndUpdate(next -> next.plus(rows)), rows);
                 addGroup(
                         rows,
                         leaf -> leaf < copied
                                 ? own.chunkOf(group, leaf)
                                 : encoder.encode(ORIGIN_LEAVES.get(leaf - copied), origins, true));
             } else {
-                addAll(own.rowsOf(List.of(group)).map(numbering(nextPosition)));
+                addAll(own.rowsOf(List.of(group)).map(numbering(nextOrigin)));
             }
         }
     }
@@ -177,10 +178,10 @@ public final class Draft implements AutoCloseable {
                 .orElse(footer);
     }
 
-    private static List<Batch> originsFrom(long first, long rows) {
+    private static List<Batch> originsFrom(Origin first, long rows) {
         List<Batch> origins = new ArrayList<>();
         for (long done = 0; done < rows; done += Batch.MAX_ROWS) {
-            origins.add(Batch.ofOrigins(Edits.SOURCE, first + done, (int) Math.min(Batch.MAX_ROWS, rows - done))
+            origins.add(Batch.ofOrigins(first.plus(done), (int) Math.min(Batch.MAX_ROWS, rows - done))
                     .withOriginColumns());
         }
         return origins;
