@@ -106,6 +106,33 @@ class AttachedTableIT extends OnOneNode {
     }
 
     @Test
+    void anAddedFieldMustFitTheOwnersOfItsName() throws IOException, SQLException {
+        theirs.updateSchema()
+                .addColumn(
+                        "item",
+                        Types.StructType.of(
+                                Types.NestedField.optional(4, "sku", Types.StringType.get()),
+                                Types.NestedField.optional(5, "size", Types.LongType.get())))
+                .commit();
+        IcebergTables.append(
+                home,
+                theirs,
+                "Tema",
+                "3 AS number, {sku: 'A1', size: 42::bigint} AS item",
+                "number: 2, item: {__duckdb_field_id: 3, sku: 4, size: 5}");
+        run("schema add-column port.calls item", "struct<sku: string>").text();
+        attach("--replace --accept-other-rows").assertFailed(ExitCode.FAILED, "--map item=item");
+        attach("--replace --accept-other-rows --map item=item").text();
+
+        run("schema add-field port.calls item.size int").assertFailed(ExitCode.REFUSED, "give its type");
+        run("schema add-field port.calls item.size long").text();
+
+        assertThat(run("sql --csv", "SELECT item.sku, item.size FROM port.calls WHERE id = 3")
+                        .text())
+                .contains("A1,42");
+    }
+
+    @Test
     void aStatementChangesOnlyTheTablesOwnRows() throws IOException {
         ingest(3);
         ingest(4);

@@ -90,7 +90,7 @@ final class IcebergTables {
         append(dir, table, port, number + " AS number", "number: 2");
     }
 
-    private static void append(Path dir, Table table, String port, String otherValues, String otherIds)
+    static void append(Path dir, Table table, String port, String otherValues, String otherIds)
             throws IOException, SQLException {
         Path file = dir.resolve(port + ".parquet");
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");

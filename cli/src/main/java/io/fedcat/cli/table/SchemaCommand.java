@@ -1,18 +1,27 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Failures;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +31,9 @@ import picocli.CommandLine.Parameters;
 public final class SchemaCommand extends CatalogCommand {
     private static final String TYPES = "boolean, int, long, float, double, decimal(P,S), date, time, timestamp,"
             + " timestamptz, string, uuid, binary, list<T>, map<K, V> or struct<name: T, ...>.";
+
+    /** The newest come first, and have a field in its widest type. */
+    private static final int CHECKED_FILES = 64;
 
     @Command(description = "Show the columns, and the field that holds each in every source.")
     void show(@Parameters(paramLabel = "TABLE") TableName name) {
@@ -64,11 +76,39 @@ public final class SchemaCommand extends CatalogCommand {
         alter(
                 table,
                 new NoticeOption(),
-                present -> new SchemaEdit.Widen(
-                        names.get(0),
-                        NestedType.withField(
-                                present.schema().column(names.get(0)).type(), names.subList(1, names.size()), type)),
+                present -> checkedAgainstAttached(
+                        present,
+                        new SchemaEdit.Widen(
+                                names.get(0),
+                                NestedType.withField(
+                                        present.schema().column(names.get(0)).type(),
+                                        names.subList(1, names.size()),
+                                        type))),
                 "Added " + path);
+    }
+
+    /** An attached table's inner field of that name is read at once, and no field can be dropped again. */
+    private SchemaEdit checkedAgainstAttached(Table table, SchemaEdit.Widen edit) {
+        Column column = table.schema().column(edit.column());
+        Column wider = new Column(column.id(), column.name(), edit.type(), column.key());
+        List<Column> columns = table.schema().columns().stream()
+                .map(each -> each.equals(column) ? wider : each)
+                .toList();
+        TableScan scan = TableScan.of(
+                        table.with(table.changedAt(), new Schema(table.schema().id(), columns), table.sources()))
+                .select(List.of(wider));
+        for (Source source : table.sources()) {
+            try (Stores stores = new Stores(personalStoreSettings());
+                    Stream<Split> files = source.showsAttachedTable() ? scan.splits(stores, source) : Stream.empty()) {
+                files.limit(CHECKED_FILES).forEach(file -> scan.access(stores, (Split.OfFile) file));
+            } catch (StoreException e) {
+                throw ExitCode.REFUSED.failure(
+                        ("expected to read '%s' of '%s' with the new field, but could not. If the owner has a field of that name,"
+                                        + " give its type, or choose another name. The cause: %s")
+                                .formatted(column.name(), source.name(), e.getMessage()));
+            }
+        }
+        return edit;
     }
 
     @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")

@@ -3,6 +3,7 @@ package io.fedcat.stores.attach;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -49,11 +50,26 @@ public final class ColumnMatcher {
         Map<Integer, Integer> kept = table.find(name).map(this::fieldsToKeep).orElse(Map.of());
         Map<String, String> mapping = new HashMap<>();
         List<String> problems = new ArrayList<>();
+        Optional<Source> old = table.find(name).filter(source -> !kept.isEmpty());
+        Optional<FieldNotes> earlier = old.map(source ->
+                new FieldNotes(ManifestListPointer.parse(snapshotOf(source).metadata())
+                        .map(ManifestListPointer::ids)
+                        .orElse(Map.of())));
+        Map<String, Integer> notes = new HashMap<>();
         int lastId = Source.LAST_OWNER_FIELD;
         for (Column column : table.schema().columns()) {
             try {
                 Optional<ExistingField> field = fieldOf(column, kept);
-                requireFit(column, field);
+                if (field.isPresent()) {
+                    notes.putAll(InnerFields.match(
+                            column.type(), field.get(), earlier.filter(any -> !named.containsKey(column))));
+                } else if (!absent.contains(column) && isUndecided(column, old.orElseThrow(), earlier.orElseThrow())) {
+                    requireNoNamesake(column, kept);
+                    notes.put(FieldNotes.keyOfUndecided(column.id()), ManifestListPointer.NO_FIELD);
+                }
+                if (column.key() && field.filter(ExistingField::inEveryFile).isEmpty()) {
+                    throw new StoreException("is a key, so it needs a field that every file has");
+                }
                 mapping.put(
                         column.name(),
                         Integer.toString(field.isPresent() ? field.get().id() : ++lastId));
@@ -61,6 +77,9 @@ public final class ColumnMatcher {
                 problems.add("'" + column.name() + "' " + mismatch.getMessage());
             }
         }
+        existing.fields().stream()
+                .filter(field -> !mapping.containsValue(Integer.toString(field.id())))
+                .forEach(field -> notes.putAll(InnerFields.ofUnread(field)));
         if (lastId - Source.LAST_OWNER_FIELD == table.schema().columns().size()) {
             problems.add("every column would be null");
         }
@@ -75,15 +94,16 @@ public final class ColumnMatcher {
                                             .toList(),
                                     String.join("\n  ", problems)));
         }
+        SourceSpec.ExistingSnapshot snapshot = new SourceSpec.ExistingSnapshot(
+                existing.snapshotId(), existing.pointer().withMore(notes).toString());
         return new SourceSpec(
-                name, SourceKind.FILES, existing.location(), 0, LaneVector.EMPTY, existing.snapshot(), lastId, mapping);
+                name, SourceKind.FILES, existing.location(), 0, LaneVector.EMPTY, snapshot, lastId, mapping);
     }
 
     /** Field ids by column id. */
     private Map<Integer, Integer> fieldsToKeep(Source old) {
         Map<Integer, Integer> kept = new HashMap<>();
-        if (old.showsAttachedTable()
-                && existing.isSameTableAs(Objects.requireNonNull(old.files().snapshot()))) {
+        if (old.showsAttachedTable() && existing.isSameTableAs(snapshotOf(old))) {
             old.mapping().forEach(field -> kept.put(field.column(), Integer.valueOf(field.name())));
         }
         return kept;
@@ -122,17 +142,25 @@ public final class ColumnMatcher {
                                                 advice(column, alike.get(0).name()))));
     }
 
-    private static void requireFit(Column column, Optional<ExistingField> field) {
-        if (field.isPresent() && !field.get().fits(column.type())) {
-            throw new StoreException("needs a field of type %s or narrower; found %s"
-                    .formatted(column.type(), field.get().typeName()));
-        }
-        if (field.isPresent() && field.get().misfit() != null) {
-            throw new StoreException("needs its field as a %s in every file, but %s. Have the owner rewrite that file"
-                    .formatted(field.get().typeName(), field.get().misfit()));
-        }
-        if (column.key() && field.filter(ExistingField::inEveryFile).isEmpty()) {
-            throw new StoreException("is a key, so it needs a field that every file has");
+    private static Snapshot snapshotOf(Source attached) {
+        return Objects.requireNonNull(attached.files().snapshot());
+    }
+
+    /** Whether it was added beside the attached table, and has since been given neither a field nor none. */
+    private static boolean isUndecided(Column column, Source old, FieldNotes earlier) {
+        return earlier.ids().containsKey(FieldNotes.keyOfUndecided(column.id()))
+                || old.mapping().stream()
+                        .anyMatch(field -> field.column() == column.id()
+                                && field.since() > snapshotOf(old).schemaId());
+    }
+
+    private void requireNoNamesake(Column column, Map<Integer, Integer> kept) {
+        for (ExistingField field : existing.fields()) {
+            if (field.name().equalsIgnoreCase(column.name()) && !kept.containsValue(field.id())) {
+                throw new StoreException(
+                        "was added after the attachment, and would be null although there is a field '%s'. Attach again with --replace. %s"
+                                .formatted(field.name(), advice(column, field.name())));
+            }
         }
     }
 

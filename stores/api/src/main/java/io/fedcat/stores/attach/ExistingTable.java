@@ -2,10 +2,10 @@ package io.fedcat.stores.attach;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Snapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,11 @@ public record ExistingTable(
      * A field of the Iceberg table.
      *
      * @param typeName as Iceberg writes it
-     * @param type absent if no column can have it
+     * @param type as much of it as a column can have, if any
      * @param inEveryFile false if some files were written before the field was added
      * @param misfit names a file that does not hold the field in its type, if there is one
+     * @param children the fields inside it. A list has its element, and a map its key and its value.
+     * @param formerNames those that it has in the owner's other schemas
      */
     public record ExistingField(
             int id,
@@ -39,24 +41,9 @@ public record ExistingTable(
             String typeName,
             @Nullable ColumnType type,
             boolean inEveryFile,
-            @Nullable String misfit) {
-        boolean fits(ColumnType column) {
-            return type != null && fits(type, column);
-        }
-
-        /** Inner fields go by name. A column's struct may have more or fewer than the owner's, but they share one. */
-        private static boolean fits(ColumnType theirs, ColumnType own) {
-            if (!(theirs instanceof NestedType) || theirs.getClass() != own.getClass()) {
-                return theirs.equals(own) || theirs.widensTo(own);
-            }
-            List<Boolean> pairs = own.children().stream()
-                    .flatMap(wanted -> theirs.children().stream()
-                            .filter(found -> found.name().equalsIgnoreCase(wanted.name()))
-                            .map(found -> fits(found.type(), wanted.type())))
-                    .toList();
-            return !pairs.isEmpty() && !pairs.contains(false);
-        }
-    }
+            @Nullable String misfit,
+            List<ExistingField> children,
+            Set<String> formerNames) {}
 
     /**
      * A commit by the owner.

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableUuid of the Iceberg table. Field ids mean the same only within one table.
  * @param rows in the snapshot. They can still be compared with a later snapshot's once this one has expired.
  * @param checksum of the manifest list and all its manifests, when the snapshot was attached
- * @param ids what the table's name mapping said of the names that some file has without a field id. The {@linkplain #innerName inner
- *     fields} that some file has, and the owner has dropped, are among them.
+ * @param ids what the table's name mapping said of the names that some file has without a field id. The {@link FieldNotes} are among them.
  * @param unbounded the fields for which some manifest has bounds that could hide rows
  * @param hasDeletes whether the snapshot has delete files. Their rows count among {@code rows}.
  * @param followed where workers look for the owner's later snapshots, if they are to
@@ -51,15 +50,6 @@ public record ManifestListPointer(
     public ManifestListPointer {
         ids = Map.copyOf(ids);
         unbounded = Set.copyOf(unbounded);
-    }
-
-    /**
-     * The name among {@link #ids} of a field inside a nested one.
-     *
-     * @param path in a file, from the name that the top-level field has there
-     */
-    public static String innerName(int topField, List<String> path) {
-        return topField + "\0" + String.join("\0", path.subList(1, path.size()));
     }
 
     /** Empty if the text names a metadata file. */
@@ -93,6 +83,12 @@ public record ManifestListPointer(
 
     public ManifestListPointer following(@Nullable RestTable table) {
         return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, table);
+    }
+
+    ManifestListPointer withMore(Map<String, Integer> notes) {
+        Map<String, Integer> all = new HashMap<>(ids);
+        all.putAll(notes);
+        return new ManifestListPointer(path, tableUuid, rows, checksum, all, unbounded, hasDeletes, followed);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import java.io.IOException;
@@ -62,6 +63,7 @@ final class DeleteIndex implements ManifestCache.Sized {
     record Target(String listed, long sequenceNumber, OwnersPartition partition) {}
 
     private final FileIO io;
+    private final UnaryOperator<String> resolve;
     private final Map<String, Target> targets = new HashMap<>();
     private final Map<String, List<Delete>> byDataFile = new HashMap<>();
     private final Map<OwnersPartition, List<Delete>> byPartition = new HashMap<>();
@@ -71,6 +73,7 @@ final class DeleteIndex implements ManifestCache.Sized {
 
     DeleteIndex(FileIO io, UnaryOperator<String> resolve, long snapshotId, ManifestListPointer pointer) {
         this.io = io;
+        this.resolve = resolve;
         for (Listing listing : AttachedSnapshot.fromManifestList(io, snapshotId, pointer)) {
             PartitionSpec spec = specOf(listing.manifest());
             for (Target target : new Listing(io, listing.manifest(), Map.of(spec.specId(), spec))
@@ -204,9 +207,10 @@ final class DeleteIndex implements ManifestCache.Sized {
     }
 
     /** A data file may be older or younger than a widening of the field. */
-    private static FileField keyOf(int id, Schema schema, DeleteFile file) {
+    private FileField keyOf(int id, Schema schema, DeleteFile file) {
         ColumnType type = Optional.ofNullable(schema.asStruct().field(id))
                 .flatMap(field -> IcebergTypes.toColumnType(field.type()))
+                .or(() -> schema.findField(id) == null ? storedTypeOf(id, file) : Optional.empty())
                 .filter(ScalarType.class::isInstance)
                 .orElseThrow(() -> new StoreException(
                         "expected equality delete files to go by scalar columns; found the field %d in %s"
@@ -219,6 +223,13 @@ final class DeleteIndex implements ManifestCache.Sized {
                 .findAny()
                 .orElse(type);
         return new FileField(id, "key_" + id, widest);
+    }
+
+    /** For a column that was dropped before the manifest was written. */
+    private Optional<ColumnType> storedTypeOf(int id, DeleteFile file) {
+        return new AttachedFile(io.newInputFile(resolve.apply(file.location())), Map.of(), List.of())
+                .footer()
+                .scalarTypeOf(id);
     }
 
     /** The table's own metadata may be gone, but each manifest has its spec. */

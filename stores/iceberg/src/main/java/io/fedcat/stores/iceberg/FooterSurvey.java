@@ -2,8 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.NestedType;
+import io.fedcat.stores.attach.FieldNotes;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -11,21 +10,27 @@ import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.MendedFooter;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +48,12 @@ final class FooterSurvey {
     private final Map<Integer, String> misfits = new ConcurrentHashMap<>();
 
     private final NameMapping names;
+
+    /** With these, a footer is judged under the owner's present schema. */
+    private final Map<String, Integer> asOwned = new HashMap<>();
+
+    /** By the id of each top-level field: it and all that lie inside it. */
+    private final Map<Integer, Collection<NestedField>> families = new HashMap<>();
 
     /** The manifests of an earlier snapshot, whose files have been checked. */
     private List<Listing> earlier = List.of();
@@ -65,14 +76,50 @@ final class FooterSurvey {
         } catch (RuntimeException e) {
             throw new StoreException("could not read the property " + TableProperties.DEFAULT_NAME_MAPPING, e);
         }
+        asOwned.putAll(mapping);
+        noteMapped(names.asMappedFields(), List.of());
+        for (NestedField column : columns) {
+            families.put(
+                    column.fieldId(),
+                    TypeUtil.indexById(Types.StructType.of(column)).values());
+        }
+        for (FileField field : fields) {
+            field.type()
+                    .descendants()
+                    .forEach(inner -> asOwned.put(FieldNotes.keyOfName(inner.id(), inner.name()), field.id()));
+        }
+    }
+
+    private void noteMapped(MappedFields mapped, List<String> parent) {
+        for (MappedField field : mapped.fields()) {
+            for (String name : field.names()) {
+                List<String> path =
+                        Stream.concat(parent.stream(), Stream.of(name)).toList();
+                if (field.id() != null) {
+                    asOwned.put(FieldNotes.keyOfStored(path), field.id());
+                }
+                if (field.nestedMapping() != null) {
+                    noteMapped(field.nestedMapping(), path);
+                }
+            }
+        }
     }
 
     /** Spares the files of an earlier snapshot under the same schema, unless the name mapping now says something else of them. */
     void takeOver(ManifestListPointer found, List<Listing> listings) {
-        if (found.ids().entrySet().stream()
-                .allMatch(
-                        id -> id.getValue().equals(mapping.getOrDefault(id.getKey(), ManifestListPointer.NO_FIELD)))) {
-            ids.putAll(found.ids());
+        Map<String, Integer> ofFiles = new HashMap<>(found.ids());
+        ofFiles.keySet().removeIf(key -> !FieldNotes.isOfFiles(key));
+        boolean lacksInnerIds = ofFiles.size() == found.ids().size()
+                && hasMapping
+                && columns.stream().anyMatch(column -> column.type().isNestedType())
+                && ofFiles.keySet().stream()
+                        .flatMap(key -> FieldNotes.mappedPath(key).stream())
+                        .allMatch(path -> path.size() == 1);
+        if (!lacksInnerIds
+                && ofFiles.entrySet().stream()
+                        .allMatch(id -> FieldNotes.mappedPath(id.getKey()).stream()
+                                .allMatch(path -> id.getValue() == mappedId(path)))) {
+            ids.putAll(ofFiles);
             unbounded.addAll(found.unbounded());
             earlier = listings;
         }
@@ -130,7 +177,7 @@ final class FooterSurvey {
 
     private void check(DataFile listed, Set<Integer> partitioning) {
         InputFile input = io.newInputFile(listed.location());
-        MendedFooter footer = new AttachedFile(input, mapping, fields).footer();
+        MendedFooter footer = new AttachedFile(input, asOwned, fields).footer();
         expect(listed, "bytes", listed.fileSizeInBytes(), input.getLength());
         expect(listed, "rows", listed.recordCount(), footer.rows());
         Set<Integer> present = footer.fieldIds();
@@ -146,7 +193,7 @@ final class FooterSurvey {
                             .formatted(listed.location()));
         }
         inEveryFile.retainAll(present);
-        fields.forEach(field -> requireSameInnerNames(listed, field, footer.innerIdsOf(field.id())));
+        fields.forEach(field -> noteFamily(listed, field.id(), present, footer.innerIdsOf(field.id())));
         unbounded.addAll(footer.unboundedIn(listed));
         // A name that the mapping lacks is no field's, which the footer alone could not know.
         fields.stream()
@@ -156,31 +203,43 @@ final class FooterSurvey {
                         id, listed.location() + " has " + footer.misfits().get(id)));
     }
 
-    /** Inner fields are read by their names, so none may have been renamed, or have taken the name of a dropped one, and readers must know the dropped ones. */
-    private void requireSameInnerNames(DataFile listed, FileField field, Map<List<String>, Integer> stored) {
-        Map<String, Integer> present = new HashMap<>();
-        listPaths("", field.type(), present);
-        stored.forEach((path, own) -> {
-            MappedField mapped = names.find(path);
-            Integer id = own == ManifestListPointer.NO_FIELD && mapped != null ? mapped.id() : own;
-            Integer namesake = present.get(
-                    "." + String.join(".", path.subList(1, path.size())).toLowerCase(Locale.ROOT));
-            if (namesake == null ? present.containsValue(id) : !namesake.equals(id)) {
-                misfits.putIfAbsent(
-                        field.id(),
-                        "%s has the field '%s', which has been renamed or replaced since"
-                                .formatted(listed.location(), String.join(".", path)));
-            } else if (namesake == null) {
-                ids.put(ManifestListPointer.innerName(field.id(), path), ManifestListPointer.NO_FIELD);
-            }
-        });
+    private int mappedId(List<String> path) {
+        return asOwned.getOrDefault(FieldNotes.keyOfStored(path), ManifestListPointer.NO_FIELD);
     }
 
-    private static void listPaths(String parent, ColumnType type, Map<String, Integer> ids) {
-        for (NestedType.Child child : type.children()) {
-            String path = parent + "." + child.name().toLowerCase(Locale.ROOT);
-            ids.put(path, child.id());
-            listPaths(path, child.type(), ids);
+    /** Notes what readers must know of a top-level field and those inside it. */
+    private void noteFamily(DataFile listed, int top, Set<Integer> withIds, Map<List<String>, Integer> stored) {
+        Collection<NestedField> family = requireNonNull(families.get(top));
+        Set<Integer> mapped = new HashSet<>();
+        Set<String> unknown = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        stored.forEach((path, own) -> {
+            int id = own == ManifestListPointer.NO_FIELD ? mappedId(path) : own;
+            String name = path.get(path.size() - 1);
+            if (own == ManifestListPointer.NO_FIELD) {
+                ids.put(FieldNotes.keyOfStored(path), id);
+                mapped.add(id);
+            }
+            if (id == ManifestListPointer.NO_FIELD) {
+                unknown.add(name);
+            }
+            if (!asOwned.containsKey(FieldNotes.keyOfName(id, name))) {
+                ids.put(FieldNotes.keyOfMisleading(top, path), ManifestListPointer.NO_FIELD);
+            }
+        });
+        for (NestedField field : family) {
+            if (withIds.contains(field.fieldId()) || mapped.contains(field.fieldId())) {
+                continue;
+            }
+            if (unknown.contains(field.name())) {
+                misfits.putIfAbsent(
+                        field.fieldId(),
+                        "%s has a field '%s' with neither an id nor a name mapping"
+                                .formatted(listed.location(), field.name()));
+            } else if (field.initialDefaultLiteral() != null) {
+                ids.put(FieldNotes.keyOfDefault(field.fieldId()), top);
+                misfits.putIfAbsent(
+                        field.fieldId(), listed.location() + " lacks it, and its initial default would read as null");
+            }
         }
     }
 

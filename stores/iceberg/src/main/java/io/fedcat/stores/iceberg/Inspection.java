@@ -2,7 +2,6 @@ package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
@@ -16,10 +15,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ final class Inspection {
                 table.location(),
                 snapshot.snapshotId(),
                 pointer,
-                fields(table, footers),
+                fields(table.schema().asStruct(), table, footers),
                 ancestry(table),
                 OwnerTables.maintainedLocations(table),
                 laterMetadata);
@@ -114,24 +115,23 @@ final class Inspection {
         return commits;
     }
 
-    private static List<ExistingField> fields(TableMetadata table, FooterSurvey footers) {
-        List<ExistingField> fields = new ArrayList<>();
-        for (NestedField field : table.schema().columns()) {
-            if (field.initialDefaultLiteral() != null) {
-                throw new StoreException(
-                        "expected no initial default, which would read as null; found one on " + field);
-            }
-            ColumnType type = IcebergTypes.toColumnType(field.type()).orElse(null);
-
-            fields.add(new ExistingField(
-                    field.fieldId(),
-                    field.name(),
-                    field.type().toString(),
-                    type,
-                    footers.isInEveryFile(field.fieldId()),
-                    footers.misfitOf(field.fieldId())));
-        }
-        return fields;
+    private static List<ExistingField> fields(Type parent, TableMetadata table, FooterSurvey footers) {
+        return (parent.isNestedType() ? parent.asNestedType().fields() : List.<NestedField>of())
+                .stream()
+                        .map(field -> new ExistingField(
+                                field.fieldId(),
+                                field.name(),
+                                field.type().toString(),
+                                IcebergTypes.toColumnType(field.type()).orElse(null),
+                                footers.isInEveryFile(field.fieldId()),
+                                footers.misfitOf(field.fieldId()),
+                                fields(field.type(), table, footers),
+                                table.schemas().stream()
+                                        .flatMap(schema -> Stream.ofNullable(schema.findField(field.fieldId())))
+                                        .map(NestedField::name)
+                                        .filter(name -> !name.equals(field.name()))
+                                        .collect(Collectors.toSet())))
+                        .toList();
     }
 
     /**

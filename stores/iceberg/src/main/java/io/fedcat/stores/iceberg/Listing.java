@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
@@ -21,6 +23,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * One manifest, ready to be read. Avro takes a file that was cut short for a shorter list, so each list is checked
@@ -59,7 +62,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         }
     }
 
-    /** @param mayHaveDeletes whether the caller applies the snapshot's delete files */
+    /** @param mayHaveDeletes whether the snapshot is an attached one, whose delete files the caller applies */
     static List<Listing> of(FileIO io, Snapshot snapshot, IntFunction<PartitionSpec> specs, boolean mayHaveDeletes) {
         List<Listing> listings;
         FileIO bounded = BoundedAvroIO.forKeeping(io);
@@ -80,12 +83,26 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
             throw MissingDataException.unlessDenied(
                     "could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
-        String total = snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
+        Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+        String total = summary.get(SnapshotSummary.TOTAL_RECORDS_PROP);
         if (total != null && listings.stream().allMatch(Listing::isCounted)) {
             long rows = listings.stream().mapToLong(Listing::rows).sum();
-            expectRows(Long.parseLong(total), rows, snapshot.manifestListLocation());
+            if (!mayHaveDeletes || looksCutShort(listings, rows, summary)) {
+                expectRows(Long.parseLong(total), rows, snapshot.manifestListLocation());
+            }
         }
         return listings;
+    }
+
+    /** Other writers' totals may be wrong. A list that has lost manifests has both fewer rows and fewer files than they say. */
+    private static boolean looksCutShort(List<Listing> listings, long rows, Map<String, String> summary) {
+        long files = listings.stream()
+                .map(Listing::manifest)
+                .flatMap(manifest -> Stream.of(manifest.addedFilesCount(), manifest.existingFilesCount()))
+                .mapToLong(count -> Objects.requireNonNullElse(count, 0))
+                .sum();
+        return rows < PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_RECORDS_PROP, 0)
+                && files < PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
     }
 
     /** Its files with all that it says of them. */

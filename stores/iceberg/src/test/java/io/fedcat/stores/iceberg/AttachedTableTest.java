@@ -324,7 +324,7 @@ class AttachedTableTest {
         return own.table().with(1, own.table().schema(), List.of(own.source(), history));
     }
 
-    private static void editFooter(Path file, Consumer<FileMetaData> change) throws IOException {
+    static void editFooter(Path file, Consumer<FileMetaData> change) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         int length = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).getInt(bytes.length - 8);
         int start = bytes.length - 8 - length;
@@ -727,7 +727,11 @@ class AttachedTableTest {
         }
         SourceSpec.ExistingSnapshot existing = Objects.requireNonNull(spec.snapshot());
         return new Fixture(mapped.table()
-                .with(mapped.source().with(bounds(new Snapshot(existing.id(), existing.metadata(), 1)))));
+                .with(mapped.source()
+                        .with(bounds(new Snapshot(
+                                existing.id(),
+                                existing.metadata(),
+                                mapped.table().schema().id())))));
     }
 
     private SourceSpec match(Fixture events, Map<String, String> fields, List<String> absent) {

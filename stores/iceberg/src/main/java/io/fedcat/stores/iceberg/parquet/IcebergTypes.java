@@ -8,6 +8,8 @@ import io.fedcat.stores.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
@@ -31,7 +33,7 @@ public final class IcebergTypes {
         return Types.fromPrimitiveString(type.toString());
     }
 
-    /** Empty for a type that no column can have. */
+    /** Empty for a type that no column can have. A struct lacks the fields whose names or types no column's can have. */
     public static Optional<ColumnType> toColumnType(Type type) {
         return switch (type.typeId()) {
             case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, STRING, UUID, BINARY ->
@@ -45,12 +47,13 @@ public final class IcebergTypes {
     private static Optional<ColumnType> toNestedType(Type type) {
         try {
             List<NestedType.Child> children = new ArrayList<>();
+            Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
             for (Types.NestedField field : type.asNestedType().fields()) {
-                Optional<ColumnType> inner = toColumnType(field.type());
-                if (inner.isEmpty()) {
-                    return inner;
+                Optional<NestedType.Child> child = toChild(field);
+                if (child.isEmpty() && !type.isStructType()) {
+                    return Optional.empty();
                 }
-                children.add(new NestedType.Child(field.fieldId(), field.name(), inner.get()));
+                child.filter(one -> names.add(one.name())).ifPresent(children::add);
             }
             if (type.isStructType()) {
                 return Optional.of(new NestedType.Struct(children));
@@ -64,7 +67,15 @@ public final class IcebergTypes {
                                     ScalarType.require(first.type()),
                                     children.get(1).id(),
                                     children.get(1).type()));
-        } catch (CatalogException nameOrKeyThatNoColumnHas) {
+        } catch (CatalogException emptyStructOrKeyThatNoColumnHas) {
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<NestedType.Child> toChild(Types.NestedField field) {
+        try {
+            return toColumnType(field.type()).map(type -> new NestedType.Child(field.fieldId(), field.name(), type));
+        } catch (CatalogException nameThatNoColumnHas) {
             return Optional.empty();
         }
     }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,12 @@ public final class LocalCopies implements AutoCloseable {
     /** What a query selects these fields from, at a path that one of the methods above has returned. */
     String rowsAt(String path, List<FileField> fields) {
         MendedFooter footer = mended.get(path);
-        return Sql.readParquet(path, fields, field -> footer != null && footer.isInNanos(field));
+        return Sql.readParquet(path, fields, footer == null ? Map.of() : footer.shapes());
+    }
+
+    /** The footer at one of those paths, if DuckDB cannot decode the file. */
+    Optional<MendedFooter> beyondDuckDb(String path) {
+        return Optional.ofNullable(mended.get(path)).filter(MendedFooter::hasSplitBytes);
     }
 
     /** Checks a file that was read in place. A copy needs no second check, since it was made of checked bytes. */

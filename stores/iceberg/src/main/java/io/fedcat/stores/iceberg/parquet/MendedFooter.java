@@ -1,9 +1,11 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.Conversion;
+import io.fedcat.stores.attach.FieldNotes;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.iceberg.parquet.StoredType.Fit;
 import java.io.IOException;
@@ -15,12 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -37,6 +41,7 @@ public final class MendedFooter {
     static final int FIRST_SPARE_ID = 2_100_000_000;
 
     private static final int INT96_BYTES = 12;
+    private static final String LACKS_DEFAULT = "that it lacks a field whose initial default would read as null";
 
     /** Writers describe their fields again under these keys, and a reader could go by that. */
     private static final List<String> SCHEMA_KEYS = List.of("iceberg.schema", "ARROW:schema", "geo");
@@ -48,12 +53,13 @@ public final class MendedFooter {
     private final List<TopField> top = new ArrayList<>();
     private final Map<String, Integer> ownIds = new HashMap<>();
     private final List<String> namesWithoutId = new ArrayList<>();
-    private final Map<Integer, Fit> fits = new HashMap<>();
+    private final Map<Integer, StoredShape> shapes = new HashMap<>();
     private final IdentityHashMap<TopField, StoredType> converted = new IdentityHashMap<>();
     private final Map<Integer, FooterBounds> bounds = new HashMap<>();
     private final Map<Integer, String> misfits = new LinkedHashMap<>();
     private final Map<Integer, Map<List<String>, Integer>> innerIds = new HashMap<>();
     private boolean differs;
+    private boolean hasSplitBytes;
     private boolean hasTimeUnderItsName;
     private boolean hasNarrowerDecimal;
 
@@ -73,11 +79,13 @@ public final class MendedFooter {
             int holders = byId.getOrDefault(field.id(), List.of()).size();
             TopField found = topById.get(field.id());
             if (holders == 1 && found != null && field.type() instanceof NestedType) {
-                mendNested(field, found, ids);
+                mendNested(field, found, new FieldNotes(ids));
             } else if (holders == 1 && found != null) {
                 mend(field, found);
             } else if (holders > 0) {
                 misfits.put(field.id(), holders > 1 ? "two fields with its id" : "its field inside a struct");
+            } else if (ids.containsKey(FieldNotes.keyOfDefault(field.id()))) {
+                misfits.put(field.id(), LACKS_DEFAULT);
             } else if (!unknown.isEmpty() && field.id() <= Source.LAST_OWNER_FIELD) {
                 misfits.put(
                         field.id(),
@@ -98,8 +106,14 @@ public final class MendedFooter {
      */
     public boolean needsConversion() {
         return !converted.isEmpty()
+                || hasSplitBytes
                 || !innerIds.isEmpty()
                 || !bounds.values().stream().allMatch(FooterBounds::areReliable);
+    }
+
+    /** Whether DuckDB cannot decode a column. It knows BYTE_STREAM_SPLIT only for floats. */
+    boolean hasSplitBytes() {
+        return hasSplitBytes;
     }
 
     /** See {@link FileField#isStoredUnderAnotherName}. The mended footer has that name, but does not differ for it alone. */
@@ -139,6 +153,15 @@ public final class MendedFooter {
         return ownIds;
     }
 
+    /** The type in which a top-level field is stored, unless that is nested. */
+    public Optional<ColumnType> scalarTypeOf(int field) {
+        return top.stream()
+                .map(TopField::element)
+                .filter(element -> element.getField_id() == field && element.isSetType())
+                .findAny()
+                .map(element -> new PhysicalValues(element).type());
+    }
+
     /** See {@link NestedFit#ids}. */
     public Map<List<String>, Integer> innerIdsOf(int field) {
         return innerIds.getOrDefault(field, Map.of());
@@ -151,9 +174,9 @@ public final class MendedFooter {
         return unbounded;
     }
 
-    /** Whether the field is shown as plain numbers, which are nanoseconds. */
-    boolean isInNanos(FileField field) {
-        return fits.get(field.id()) == Fit.NANOS;
+    /** By their ids, the fields that DuckDB may have to read as other types than their columns'. */
+    Map<Integer, StoredShape> shapes() {
+        return shapes;
     }
 
     /** Changes the fields whose values need converting to plain numbers and bytes, and returns what those need, by their ids. */
@@ -234,14 +257,19 @@ public final class MendedFooter {
         return unknown;
     }
 
-    private void mendNested(FileField field, TopField found, Map<String, Integer> ids) {
+    private void mendNested(FileField field, TopField found, FieldNotes notes) {
         StoredField stored = StoredField.of(metadata).get(top.indexOf(found));
         String name = found.element().getName();
-        NestedFit fit = new NestedFit(path -> ids.containsKey(ManifestListPointer.innerName(field.id(), path)));
-        if (!fit.mend(stored, field.type(), List.of(name))) {
+        NestedFit fit = new NestedFit(notes, field.id());
+        Optional<StoredShape> shape = fit.mend(stored, field.type(), List.of(name));
+        if (shape.isEmpty()) {
             misfits.put(field.id(), "the field '%s' in another shape, or with other types inside".formatted(name));
             return;
         }
+        if (fit.lacksDefaultOf(field.type())) {
+            misfits.put(field.id(), LACKS_DEFAULT);
+        }
+        shapes.put(field.id(), shape.get());
         innerIds.put(field.id(), fit.ids());
         differs = true;
         List<List<String>> paths = stored.pathsOfLeaves().toList();
@@ -260,7 +288,7 @@ public final class MendedFooter {
                     field.id(), "the field '%s' as %s".formatted(found.element().getName(), stored));
             return;
         }
-        fits.put(field.id(), fit);
+
         hasNarrowerDecimal |= field.type().kind() == Kind.DECIMAL
                 && found.element().getPrecision() < field.type().precision();
         if (fit == Fit.CONVERTED || fit == Fit.NANOS) {
@@ -272,6 +300,7 @@ public final class MendedFooter {
         if (fit == Fit.RELABELLED) {
             StoredType.of(found.element()).relabel(field);
         } else if (fit == Fit.NANOS) {
+            shapes.put(field.id(), StoredShape.inNanos(field.type()));
             StoredType.of(found.element()).removeLabel();
         }
         if (field.isStoredUnderAnotherName() && found.element().getName().equals(field.name())) {
@@ -282,8 +311,11 @@ public final class MendedFooter {
         if (!judged.areReliable()) {
             chunksAt(found.chunk()).forEach(ColumnMetaData::unsetStatistics);
         }
+        hasSplitBytes |= !stored.isFloating()
+                && chunksAt(found.chunk()).stream()
+                        .anyMatch(chunk -> chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT));
         // DuckDB takes the bytes of a GeoParquet file for shapes.
-        differs |= fit != Fit.AS_IT_IS || !judged.areReliable() || (stored.isBytes() && hasKey("geo"));
+        differs |= hasSplitBytes || fit != Fit.AS_IT_IS || !judged.areReliable() || (stored.isBytes() && hasKey("geo"));
     }
 
     /** Also what our library cannot write again, and what lies outside the pages, which are all that a local copy has. */

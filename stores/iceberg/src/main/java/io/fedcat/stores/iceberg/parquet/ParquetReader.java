@@ -56,7 +56,12 @@ public final class ParquetReader implements BatchReader.Filler {
     static BatchReader throughDuckDb(FileIO io, DataFile file, List<FileField> fields) {
         List<ColumnType> types =
                 FileField.withoutOrigin(fields).stream().map(FileField::type).toList();
-        return BatchReader.of(types, file.rows(), new ParquetReader(io, file, fields, types));
+        ParquetReader reader = new ParquetReader(io, file, fields, types);
+        return reader.local
+                .beyondDuckDb(reader.path)
+                .map(footer ->
+                        DecodedGroup.read(Path.of(reader.path), footer, FileField.withoutOrigin(fields), reader::close))
+                .orElseGet(() -> BatchReader.of(types, file.rows(), reader));
     }
 
     private ParquetReader(FileIO io, DataFile file, List<FileField> fields, List<ColumnType> types) {

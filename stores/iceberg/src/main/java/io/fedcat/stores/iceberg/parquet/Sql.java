@@ -2,16 +2,14 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static java.util.stream.Collectors.joining;
 
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.DuckDbText;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
@@ -69,37 +67,34 @@ final class Sql {
     }
 
     static String readParquet(List<String> paths, List<FileField> fields) {
+        return readParquet(paths, fields, field -> StoredShape.plain(field.type()));
+    }
+
+    private static String readParquet(
+            List<String> paths, List<FileField> fields, Function<FileField, StoredShape> shapeOf) {
         String schema = each(
                 fields,
                 field -> "%s: {name: %s, type: '%s', default_value: NULL}"
-                        .formatted(field.id(), literal(field.name()), DuckDbText.type(field.type())));
+                        .formatted(
+                                field.id(),
+                                literal(field.name()),
+                                shapeOf.apply(field).type()));
         // The bounds in an attached file's footer may leave out NaN.
         return "read_parquet(%s, hive_partitioning = false, can_have_nan = true, schema = MAP {%s})"
                 .formatted(paths(paths), schema);
     }
 
-    /** As {@link #readParquet(List, List)}, but some times and timestamps are plain numbers of nanoseconds, which it cuts off. */
-    static String readParquet(String path, List<FileField> fields, Predicate<FileField> inNanos) {
-        if (fields.stream().noneMatch(inNanos)) {
+    /** As {@link #readParquet(List, List)}, but the fields with some ids are stored in these shapes. */
+    static String readParquet(String path, List<FileField> fields, Map<Integer, StoredShape> shapes) {
+        if (shapes.values().stream().allMatch(shape -> shape.conversion().isEmpty())) {
             return readParquet(List.of(path), fields);
         }
-        List<FileField> stored = fields.stream()
-                .map(field -> inNanos.test(field)
-                        ? new FileField(field.id(), field.name(), ColumnType.of(ColumnType.Kind.LONG))
-                        : field)
-                .toList();
+        Function<FileField, StoredShape> shapeOf =
+                field -> shapes.getOrDefault(field.id(), StoredShape.plain(field.type()));
         return "(SELECT %s FROM %s)"
                 .formatted(
-                        each(fields, field -> inNanos.test(field) ? fromNanos(field) : name(field)),
-                        readParquet(List.of(path), stored));
-    }
-
-    private static String fromNanos(FileField field) {
-        ColumnType.Kind kind = field.type().kind();
-        String fromMicros = kind == ColumnType.Kind.TIME
-                ? "TIME '00:00' + to_microseconds"
-                : kind == ColumnType.Kind.TIMESTAMPTZ ? "make_timestamptz" : "make_timestamp";
-        return "%s(%s // 1000) AS %s".formatted(fromMicros, name(field), name(field));
+                        each(fields, field -> shapeOf.apply(field).valueOf(name(field)) + " AS " + name(field)),
+                        readParquet(List.of(path), fields, shapeOf));
     }
 
     /** DuckDB takes each path as a pattern, so its wildcards are escaped. */

@@ -1,0 +1,15 @@
+# An attached decimal in split bytes failed every query
+
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: again/04, K46.
+
+Found by an earlier check of the promises.
+
+**How it showed.** A file with a decimal in `BYTE_STREAM_SPLIT` was attached, and could not be read.
+
+**Cause.** DuckDB decodes that encoding only for floats.
+
+**Fix.** Such a file goes through the decoder that loads use, and the front serves a converted copy.
+
+**Test.** `AttachedFieldsTest.aDecimalInSplitBytesIsRead`.
+
+**Cost.** Such files are read through Java. A query that also needs nanoseconds from one still fails, and says why.

@@ -1,0 +1,142 @@
+package io.fedcat.stores.attach;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.stores.attach.ExistingTable.ExistingField;
+import io.fedcat.stores.error.StoreException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Matches one column to an owner's field at every depth. An inner field is found by its name, in any case, and from then on by its id. */
+final class InnerFields {
+    private final ExistingField top;
+    private final Function<ExistingField, Set<String>> earlierNames;
+    private final Map<String, Integer> notes = new HashMap<>();
+    private boolean renames;
+
+    /** @param earlierNames those by which the table may have known a field so far */
+    private InnerFields(ExistingField top, Function<ExistingField, Set<String>> earlierNames) {
+        this.top = top;
+        this.earlierNames = earlierNames;
+    }
+
+    /**
+     * Returns the {@link FieldNotes} for the column's readers.
+     *
+     * @param earlier those of the snapshot in which the column had this field, if there is one
+     * @throws StoreException if the column cannot be read from the field
+     */
+    static Map<String, Integer> match(ColumnType column, ExistingField top, Optional<FieldNotes> earlier) {
+        Map<Integer, String> noted = earlier.map(some -> some.namesIn(top.id())).orElse(Map.of());
+        InnerFields fields = new InnerFields(
+                top,
+                field -> earlier.isPresent() && noted.isEmpty()
+                        ? field.formerNames()
+                        : Stream.ofNullable(noted.get(field.id())).collect(Collectors.toSet()));
+        fields.match(top, column, "");
+        if (fields.renames) {
+            // A release that goes by the names in the files then fails, where it would read another field or null.
+            top.children().stream()
+                    .flatMap(child -> Stream.concat(Stream.of(child.name()), child.formerNames().stream()))
+                    .forEach(name -> fields.notes.put(
+                            FieldNotes.keyOfMisleading(top.id(), List.of(top.name(), name)),
+                            ManifestListPointer.NO_FIELD));
+        }
+        return fields.notes;
+    }
+
+    /** The notes for a column that may be remapped to a field. It needs none if the files' names will do. */
+    static Map<String, Integer> ofUnread(ExistingField top) {
+        InnerFields fields = new InnerFields(top, field -> Set.of());
+        if (top.children().stream().anyMatch(InnerFields::hasRenames)) {
+            fields.noteAllIn(top);
+        }
+        return fields.notes;
+    }
+
+    private static boolean hasRenames(ExistingField field) {
+        return !field.formerNames().isEmpty() || field.children().stream().anyMatch(InnerFields::hasRenames);
+    }
+
+    private void match(ExistingField theirs, ColumnType own, String path) {
+        String where = path.isEmpty() ? "" : "at '%s' ".formatted(path.substring(1));
+        ColumnType type = theirs.type();
+        if (type == null
+                || !(own instanceof NestedType
+                        ? type.getClass() == own.getClass()
+                        : type.equals(own) || type.widensTo(own))) {
+            throw new StoreException(
+                    "%sneeds a field of type %s or narrower; found %s".formatted(where, own, theirs.typeName()));
+        }
+        if (theirs.misfit() != null) {
+            throw new StoreException("%sneeds its field as a %s in every file, but %s. Have the owner rewrite that file"
+                    .formatted(where, theirs.typeName(), theirs.misfit()));
+        }
+        Map<String, ExistingField> byName = namesOf(theirs, own, where);
+        if (own instanceof NestedType && own.children().stream().noneMatch(child -> byName.containsKey(child.name()))) {
+            throw new StoreException(
+                    "%sneeds a field that shares some part with %s; found %s".formatted(where, own, theirs.typeName()));
+        }
+        byName.forEach((name, child) -> {
+            note(child, name);
+            own.children().stream()
+                    .filter(wanted -> wanted.name().equalsIgnoreCase(name))
+                    .findAny()
+                    .ifPresentOrElse(wanted -> match(child, wanted.type(), path + "." + name), () -> noteAllIn(child));
+        });
+        renames |= theirs.children().stream()
+                .anyMatch(child -> !child.formerNames().isEmpty() || !child.equals(byName.get(child.name())));
+    }
+
+    /** The fields that the table reads keep their names. The others have the owner's, as far as those are free. */
+    private Map<String, ExistingField> namesOf(ExistingField theirs, ColumnType own, String where) {
+        Map<String, ExistingField> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        List<ExistingField> left = new ArrayList<>(theirs.children());
+        for (Function<ExistingField, Set<String>> names :
+                List.<Function<ExistingField, Set<String>>>of(earlierNames, field -> Set.of(field.name()))) {
+            for (NestedType.Child wanted : own.children()) {
+                List<ExistingField> found = left.stream()
+                        .filter(field -> !byName.containsKey(wanted.name())
+                                && names.apply(field).stream().anyMatch(wanted.name()::equalsIgnoreCase))
+                        .toList();
+                List<ExistingField> best = found.size() < 2
+                        ? found
+                        : found.stream()
+                                .filter(field -> names.apply(field).contains(wanted.name()))
+                                .toList();
+                if (best.size() == 1) {
+                    byName.put(wanted.name(), best.get(0));
+                    left.remove(best.get(0));
+                } else if (!found.isEmpty()) {
+                    throw new StoreException("%sfinds several fields for '%s': %s"
+                            .formatted(
+                                    where,
+                                    wanted.name(),
+                                    found.stream().map(ExistingField::name).toList()));
+                }
+            }
+        }
+        left.forEach(field -> byName.putIfAbsent(field.name(), field));
+        return byName;
+    }
+
+    /** The table may gain such a field at any time. */
+    private void noteAllIn(ExistingField unread) {
+        unread.children().forEach(child -> {
+            note(child, child.name());
+            noteAllIn(child);
+        });
+    }
+
+    private void note(ExistingField field, String name) {
+        notes.put(FieldNotes.keyOfName(field.id(), name), top.id());
+    }
+}

@@ -1,0 +1,93 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.RowSource;
+import io.fedcat.stores.row.Values;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/** One row group of an attached file that DuckDB cannot decode, read as a load would read it. */
+final class DecodedGroup implements BatchReader {
+    private final List<ColumnType> types;
+    private final List<Integer> absent;
+    private final RowSource rows;
+    private long position;
+
+    private DecodedGroup(Path copy, MendedFooter footer, List<FileField> fields, int group) {
+        List<Integer> ids = fields.stream().map(FileField::id).toList();
+        List<Integer> places = StoredField.of(footer.metadata()).stream()
+                .map(stored -> ids.indexOf(stored.element().getField_id()))
+                .toList();
+        if (footer.shapes().values().stream()
+                .anyMatch(shape -> shape.conversion().isPresent())) {
+            throw new MisfitFileException(
+                    "expected a file with BYTE_STREAM_SPLIT to have no nanoseconds, and some of each struct's fields. Have the owner rewrite it");
+        }
+        this.types = fields.stream().map(FileField::type).toList();
+        this.absent = IntStream.range(0, ids.size())
+                .boxed()
+                .filter(column -> !places.contains(column))
+                .toList();
+        this.position = footer.metadata().getRow_groups().stream()
+                .limit(group)
+                .mapToLong(RowGroup::getNum_rows)
+                .sum();
+        try {
+            this.rows = new AnyRowGroups(copy)
+                    .read(group, places.stream().mapToInt(Integer::intValue).toArray(), types, Values::fitStored);
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    /** @param copy a local one with that footer */
+    static BatchReader read(Path copy, MendedFooter footer, List<FileField> fields, Runnable onClose) {
+        BatchReader groups = BatchReader.concat(
+                IntStream.range(0, footer.metadata().getRow_groupsSize())
+                        .boxed()
+                        .toList(),
+                group -> new DecodedGroup(copy, footer, fields, group));
+        return BatchReader.closing(groups, () -> {
+            try (groups) {
+                onClose.run();
+            }
+        });
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        Batch.Builder batch = Batch.Builder.of(types, Long.MAX_VALUE, BatchMemory.BATCH_BYTES);
+        try {
+            int count = rows.setNext(batch);
+            absent.forEach(column -> IntStream.range(0, count).forEach(batch.column(column)::setNull));
+            batch.endRows(count);
+            long first = position;
+            position += count;
+            return count == 0 ? null : batch.build().withPositions(row -> first + row);
+        } catch (IOException | IllegalArgumentException e) {
+            throw unreadable(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            rows.close();
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    private static StoreException unreadable(Exception cause) {
+        return MissingDataException.unlessDenied("could not decode an attached file", cause);
+    }
+}
