@@ -189,7 +189,8 @@ final class NextSnapshot implements TableOperations {
                         .filter(old -> old.snapshotId() != id)
                         .toList())
                 .build();
-        String path = StoredSnapshot.write(io, alone, suffix -> layout.newMetadataFile(token, salvage + suffix));
+        String path = StoredSnapshot.write(
+                io, FormerTypes.condensedIn(alone), suffix -> layout.newMetadataFile(token, salvage + suffix));
         return new Snapshot(id, layout.relative(path), schemaId);
     }
 

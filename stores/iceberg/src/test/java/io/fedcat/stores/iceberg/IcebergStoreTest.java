@@ -48,6 +48,8 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Conversions;
@@ -106,6 +108,25 @@ class IcebergStoreTest {
                 table.newScan().filter(Expressions.greaterThan("id", 5)).planFiles()) {
             assertThat(tasks).extracting(task -> task.file().recordCount()).containsExactly(5L);
         }
+    }
+
+    @Test
+    void earlierSchemasLeaveOnlyTheTypesThatTheCurrentOneLacks() {
+        events = events.add(3, "count", "int");
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null));
+        events = events.change("count", "count", "long").drop("note");
+        for (int id = 4; id < 24; id++) {
+            events = events.add(id, "added" + id, "long");
+            snapshot = store.fold(2, events.all(), bounds(snapshot));
+        }
+
+        TableMetadata table = TableMetadataParser.read(
+                new LocalFileIO(), directory.resolve(snapshot.metadata()).toString());
+        assertThat(table.schemas().stream()
+                        .filter(schema -> schema.schemaId() != table.currentSchemaId())
+                        .flatMap(schema -> schema.columns().stream())
+                        .map(field -> field.fieldId() + " " + field.type()))
+                .containsExactlyInAnyOrder("2 string", "3 int");
     }
 
     @Test
