@@ -7,7 +7,10 @@ import java.util.Set;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +50,18 @@ record FedcatTable(Moment moment, Table planned, @Nullable QueryCut cut) impleme
 
     @Override
     public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
-        if (cut == null) {
+        return cut == null
+                ? () -> new Unreadable(SparkTypes.of(planned.schema().columns()))
+                : new Pushdown(planned, cut);
+    }
+
+    /** DESCRIBE EXTENDED builds a scan outside any plan, only to ask for statistics. */
+    private record Unreadable(StructType readSchema) implements Scan {
+        @Override
+        public Batch toBatch() {
             throw new IllegalStateException(
                     "expected a cut for this query; found none. Give Spark fedcat's jar before the session starts, as with --jars");
         }
-        return new Pushdown(planned, cut);
     }
 
     /** Spark answers from its cache if tables are equal, so they are only when they have the same rows. */

@@ -45,6 +45,15 @@ class SparkLongIT {
         this.spark = engines.spark();
     }
 
+    @Test
+    void aTableCanBeDescribedInFull() {
+        engines.create("s.described", List.of("id long", "port string"));
+
+        assertThat(spark.query("DESCRIBE EXTENDED [s.described]"))
+                .extracting(row -> row.get(0))
+                .startsWith("id", "port");
+    }
+
     /** One file is gone. The other has three row groups, and a flipped bit in the last one's noise. */
     @Test
     void onlyTheNeededFilesRowGroupsAndColumnsAreReadAndTheyAreChecked() throws IOException {
