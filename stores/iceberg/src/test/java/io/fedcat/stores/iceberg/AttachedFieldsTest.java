@@ -12,6 +12,7 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.contract.Fixture;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,12 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -265,6 +272,40 @@ class AttachedFieldsTest {
                                 .isEmpty()))
                 .singleElement()
                 .matches(data -> data.path().endsWith("a.parquet"));
+    }
+
+    /** Iceberg's Java writer gives them a length, which is no valid Avro, so the manifest is written again as PyIceberg would. */
+    @Test
+    void aTableMayBePartitionedByBytesOfAFixedLength() throws Exception {
+        create(Types.BinaryType.get(), "binary");
+        theirs.table().updateSpec().addField("route").commit();
+        theirs.table()
+                .newFastAppend()
+                .appendFile(theirs.file(
+                        "a.parquet", "route=br", "1::bigint id, 'br'::blob route", ", FIELD_IDS {id: 1, route: 2}"))
+                .commit();
+
+        Path manifest = Path.of(theirs.table()
+                .currentSnapshot()
+                .dataManifests(theirs.io())
+                .get(0)
+                .path());
+        byte[] written = Files.readAllBytes(manifest);
+        try (DataFileStream<GenericRecord> in =
+                        new DataFileStream<>(new ByteArrayInputStream(written), new GenericDatumReader<>());
+                DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            var fixed = org.apache.avro.Schema.createFixed("two", null, null, 2);
+            String schema =
+                    in.getSchema().toString().replaceFirst("(\"route\",\"type\":\\[\"null\",)\"bytes\"", "$1" + fixed);
+            List.of("schema", "partition-spec").forEach(key -> out.setMeta(key, in.getMeta(key)));
+            GenericRecord entry = in.next();
+            ((GenericRecord) ((GenericRecord) entry.get("data_file")).get("partition"))
+                    .put(0, new GenericData.Fixed(fixed, new byte[] {'a', 'r'}));
+            out.create(new org.apache.avro.Schema.Parser().parse(schema), manifest.toFile())
+                    .append(entry);
+        }
+
+        assertThat(attach()).hasSize(1);
     }
 
     private static Types.NestedField text(int id, String name) {

@@ -69,8 +69,11 @@ public record BoundedAvroIO(FileIO io, boolean keepsArrays) implements FileIO {
             HeapBudget budget = new HeapBudget(location());
             try {
                 byte[] bytes = read(file, budget);
-                new AvroFile(bytes, budget).measure(keepsArrays);
-                return new InMemoryInputFile(location(), bytes).newStream();
+                AvroFile avro = new AvroFile(bytes, budget);
+                avro.measure(keepsArrays);
+                boolean hasFixed =
+                        String.valueOf(avro.header().get("avro.schema")).contains("\"fixed\"");
+                return new InMemoryInputFile(location(), hasFixed ? FixedAsBytes.in(bytes) : bytes).newStream();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
