@@ -2,18 +2,25 @@ package io.fedcat.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.follow.LakeFollower;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -24,6 +31,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -103,6 +111,49 @@ class AttachedTableIT extends OnOneNode {
                 .isEqualTo(run("sql --csv", "SELECT id, port FROM port.calls ORDER BY id")
                         .text());
         run("table drop port.proposed").text();
+    }
+
+    @Test
+    void verifyMissesNoRowThatTheOwnerHasDeleted() throws IOException, SQLException {
+        IcebergTables.deleteFirstRowAt(theirs, "Santos");
+        attach("--replace --accept-other-rows").text();
+
+        assertThat(run("verify", CALLS).text()).contains("history 1", "No gap");
+    }
+
+    @Test
+    void aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog() throws IOException, SQLException {
+        HttpServer rest = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        rest.createContext("/", call -> {
+            String metadata =
+                    ((HasTableOperations) theirs).operations().current().metadataFileLocation();
+            try (call) {
+                call.sendResponseHeaders(200, 0);
+                call.getResponseBody().write(Json.write(Map.of("metadata-location", metadata)));
+            }
+        });
+        rest.start();
+        String follow = "table attach-iceberg port.calls old.calls --replace --follow --rest http://127.0.0.1:"
+                + rest.getAddress().getPort();
+        try (Stores stores = new Stores()) {
+            LakeFollower follower = new LakeFollower(
+                    WorkerContext.of(client, stores, TableName.parse(CALLS), "follower"), "history", Duration.ZERO);
+            ingest(4);
+            run(follow).text();
+            IcebergTables.append(home, theirs, 3, "Tema");
+            follower.round();
+            IcebergTables.append(home, theirs, 4, "Vigo");
+
+            assertThatThrownBy(follower::round).hasMessageContaining("found 1 with the same key");
+            assertThat(ids()).isEqualTo("1 2 3 4");
+
+            run(follow + " --no-check").text();
+            IcebergTables.append(home, theirs, 4, "Aden");
+            follower.round();
+            assertThat(ids()).isEqualTo("1 2 3 4 4 4");
+        } finally {
+            rest.stop(0);
+        }
     }
 
     @Test

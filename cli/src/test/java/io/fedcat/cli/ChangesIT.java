@@ -76,12 +76,7 @@ class ChangesIT extends OnOneNode {
         ingest("log", 1);
         move("log", "files");
         changes("");
-        try (Stream<Path> files = Files.walk(home)) {
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(".parquet")).toList()) {
-                Files.delete(file);
-            }
-        }
+        deleteDataFiles();
         ingest("log", 2);
 
         assertThat(changes("")).containsExactly("2,0");
@@ -130,6 +125,20 @@ class ChangesIT extends OnOneNode {
         assertThat(changes("")).isEmpty();
         run("table detach --discard", table, "log").text();
         run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a source was detached");
+    }
+
+    @Test
+    void aCursorFromBeforeASalvageIsRefused() throws IOException {
+        run("sql", "INSERT INTO %s VALUES (7, 0)".formatted(table)).text();
+        changes("");
+        deleteDataFiles();
+        run("salvage --accept-loss", table).text();
+
+        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "salvaged since");
+        Files.delete(home.resolve("cursor"));
+        changes("");
+        ingest("log", 8);
+        assertThat(changes("")).containsExactly("8,0");
     }
 
     @Test
@@ -190,6 +199,15 @@ class ChangesIT extends OnOneNode {
                             .filter(line -> line.endsWith(",0"))
                             .count())
                     .isZero();
+        }
+    }
+
+    private void deleteDataFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                Files.delete(file);
+            }
         }
     }
 

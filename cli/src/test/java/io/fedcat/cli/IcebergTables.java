@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -92,12 +93,10 @@ final class IcebergTables {
 
     static void append(Path dir, Table table, String port, String otherValues, String otherIds)
             throws IOException, SQLException {
-        Path file = dir.resolve(port + ".parquet");
-        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = duckdb.createStatement()) {
-            statement.execute("COPY (SELECT '%s' AS port, %s) TO '%s' (FIELD_IDS {port: 1, %s})"
-                    .formatted(port, otherValues, file, otherIds));
-        }
+        Path file = write(
+                dir.resolve(port + ".parquet"),
+                "'%s' AS port, %s".formatted(port, otherValues),
+                "port: 1, " + otherIds);
         String location = table.location() + "/data/port=" + port + "/0.parquet";
         try (OutputStream out = table.io().newOutputFile(location).create()) {
             Files.copy(file, out);
@@ -110,6 +109,30 @@ final class IcebergTables {
                         .withFileSizeInBytes(Files.size(file))
                         .build())
                 .commit();
+    }
+
+    static void deleteFirstRowAt(Table table, String port) throws IOException, SQLException {
+        Path file = write(
+                Path.of(table.location(), "deletes.parquet"),
+                "'file:%s/data/port=%s/0.parquet' file_path, 0::bigint pos".formatted(table.location(), port),
+                "file_path: 2147483546, pos: 2147483545");
+        table.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
+                        .ofPositionDeletes()
+                        .withPath(file.toString())
+                        .withPartitionPath("port=" + port)
+                        .withRecordCount(1)
+                        .withFileSizeInBytes(Files.size(file))
+                        .build())
+                .commit();
+    }
+
+    private static Path write(Path file, String row, String ids) throws SQLException {
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckdb.createStatement()) {
+            statement.execute("COPY (SELECT %s) TO '%s' (FIELD_IDS {%s})".formatted(row, file, ids));
+        }
+        return file;
     }
 
     /** It is public so that Iceberg can load it by its name. */

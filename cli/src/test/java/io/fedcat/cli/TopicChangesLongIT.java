@@ -6,9 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.KafkaCluster;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.RowCounts;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -25,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -536,6 +541,32 @@ class TopicChangesLongIT extends OnALog {
                         table, token, run("table show @ --json").json().at("/schema/id"), skipped, from, to));
         run("commit -f", lie).text();
         run("claim release " + token).text();
+    }
+
+    @Test
+    void badRecordsHideNoLostRowsFromVerify() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic, "lanes: 1, bad_records: set_aside");
+        produce(0, 5);
+        awaitPublished(5);
+        move().text();
+        Table moved = Json.readReply(run("table show @ --json").text().getBytes(UTF_8), Table.class);
+        send(Map.of(), producer -> range(0, 5).forEach(id -> producer.send(new ProducerRecord<>(name, "garbage"))));
+        produce(5, 6);
+        awaitPublished(6);
+        move().text();
+        deleteBelow(11);
+        assertThat(run("verify @").text()).contains("No gap");
+
+        try (Stores stores = new Stores();
+                Stream<Split> files = TableScan.of(moved).splits(stores)) {
+            Files.delete(Path.of(
+                    ((Split.OfFile) files.findAny().orElseThrow()).file().path()));
+        }
+        run("salvage @ --accept-loss").text();
+
+        assertThat(run("verify @").assertFailed(ExitCode.FAILED, "has faults").out())
+                .contains("gap: 5 rows");
     }
 
     @Test

@@ -208,6 +208,25 @@ class VerifyIT extends OnOneNode {
     }
 
     @Test
+    void aVersionFromBeforeTheDetachOfARowStorePasses() {
+        moveToTheRowStore();
+        run("mover --once --from rows --to files --leave 0s --every 0s", context.table())
+                .text();
+        long before = client.cut(context.table()).join().version();
+        run("table detach", context.table(), "rows").text();
+
+        assertThat(verify("--at=" + before).text()).contains("files 10", "cannot tell");
+    }
+
+    @Test
+    void aGapOutlastsTheDetachOfItsLog() {
+        handOff(0, 8, 10);
+        run("table detach", context.table(), "log").text();
+
+        assertThat(faults()).contains("gap: 2 rows", "the detached 'log'");
+    }
+
+    @Test
     void aRowStoreMayNotRepeatTheOriginsOfADetachedLog() throws IOException {
         handOff(0, 10, 10);
         run("table detach", context.table(), "log").text();

@@ -9,6 +9,7 @@ import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.Text;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.splits.SalvageNote;
 import io.fedcat.engines.verify.Finding;
 import io.fedcat.engines.verify.Verification;
 import io.fedcat.engines.verify.Verifier;
@@ -70,9 +71,16 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
             Verifier.LanesBegin lanesBegin =
                     fromFirstRow ? Verifier.LanesBegin.AT_THEIR_FIRST_ROW : Verifier.LanesBegin.AT_ZERO;
             Verification found = countsOf(read)
-                    .map(counts -> Verifier.verify(stores, read, lanesBegin, counts))
+                    .map(counts -> Verifier.verify(
+                            stores,
+                            read,
+                            lanesBegin,
+                            counts,
+                            version == null && SalvageNote.tagOf(catalog(), table) != 0))
                     .orElseGet(() -> Verifier.verify(stores, read, lanesBegin));
-            boolean passed = noDeletions ? found.findings().isEmpty() : !found.hasFaults();
+            boolean passed = noDeletions
+                    ? found.affected().keySet().stream().allMatch(Finding.Kind.UNCERTAIN::equals)
+                    : !found.hasFaults();
             Report report =
                     new Report(table, held.cut().version(), passed, found.rows(), found.affected(), found.findings());
             print(report, text(report));
@@ -103,6 +111,8 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
         report.affected().forEach((kind, rows) -> text.add(section(report, kind, rows)));
         if (report.findings().isEmpty()) {
             text.add("No gap, no duplicate, and nothing missing.");
+        } else if (report.passed() && report.affected().containsKey(Finding.Kind.UNCERTAIN)) {
+            text.add("No duplicate, and no missing file. The counts cannot tell whether there is a gap.");
         } else if (report.passed()) {
             text.add(
                     "No duplicate, and no missing file. If no correction or Kafka transaction explains these, they are a gap.");

@@ -98,8 +98,12 @@ final class IcebergAttachment {
     /** @param note is told what the operator should know about a change that goes ahead */
     AttachSource change(Table table, ExistingTable existing, Consumer<String> note) {
         requireOwnLocations(table, existing);
-        SourceSpec spec =
-                new ColumnMatcher(existing, table, ColumnOptions.required("--map", fields), absent).asSource(source);
+        SourceSpec spec = new ColumnMatcher(
+                        follow && !skipCheck ? existing.comparingKeys() : existing,
+                        table,
+                        ColumnOptions.required("--map", fields),
+                        absent)
+                .asSource(source);
         if (existing.laterMetadata() != null) {
             note.accept("warning: %s is later, and has another snapshot. Ask the table's catalog which one is current."
                     .formatted(existing.laterMetadata()));

@@ -1,5 +1,6 @@
 package io.fedcat.workers.follow;
 
+import io.fedcat.engines.verify.SharedKeys;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.CatalogException;
@@ -14,6 +15,7 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.attach.RestCatalog;
 import io.fedcat.stores.attach.RestTable;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -45,12 +47,11 @@ public final class LakeFollower extends Worker {
         this.source = source;
     }
 
-    private static Optional<RestTable> followedBy(Source source) {
+    private static Optional<ManifestListPointer> pointerOf(Source source) {
         return Optional.of(source)
                 .filter(Source::showsAttachedTable)
                 .map(attached -> attached.files().snapshot())
-                .flatMap(snapshot -> ManifestListPointer.parse(snapshot.metadata()))
-                .map(ManifestListPointer::followed);
+                .flatMap(snapshot -> ManifestListPointer.parse(snapshot.metadata()));
     }
 
     /** It parses nothing, so no table's definition can make it fail. */
@@ -64,8 +65,10 @@ public final class LakeFollower extends Worker {
     @Override
     public boolean round() {
         Table table = catalog.table();
-        RestTable followed =
-                table.find(source).flatMap(LakeFollower::followedBy).orElse(null);
+        RestTable followed = table.find(source)
+                .flatMap(LakeFollower::pointerOf)
+                .map(ManifestListPointer::followed)
+                .orElse(null);
         if (followed == null) {
             return false;
         }
@@ -90,10 +93,17 @@ public final class LakeFollower extends Worker {
     /** Returns false if the table's definition has changed meanwhile. */
     private boolean replace(Table table, ExistingTable later) {
         context.stores().allowedLocations().require(table.name(), source, later.location());
+        boolean compares = pointerOf(table.source(source)).orElseThrow().comparesKeys();
         // Only whoever may alter the table gives a source another location.
-        SourceSpec spec = new ColumnMatcher(later, table, Map.of(), List.of())
+        SourceSpec spec = new ColumnMatcher(compares ? later.comparingKeys() : later, table, Map.of(), List.of())
                 .asSource(source)
                 .at(table.source(source).location());
+        if (compares
+                && later.differenceFrom(Objects.requireNonNull(
+                                table.source(source).files().snapshot()))
+                        .isPresent()) {
+            requireNoSharedKeys(table, spec);
+        }
         try {
             catalog.save(
                     List.of(AttachSource.replacing(table.name(), table.schema().id(), spec)));
@@ -105,5 +115,15 @@ public final class LakeFollower extends Worker {
         }
         context.report(Step.SAVED, source, 0, "followed its owner to snapshot " + later.snapshotId());
         return true;
+    }
+
+    private void requireNoSharedKeys(Table table, SourceSpec later) {
+        long shared = SharedKeys.countInNewFiles(context.stores(), table, later);
+        if (shared > 0) {
+            throw new StoreException(
+                    ("expected the owner's new files to have no row that %s has; found %s with the same key in both, so the table"
+                                    + " keeps its snapshot. If keys may repeat, attach again with --replace --follow --no-check")
+                            .formatted(table.name(), shared));
+        }
     }
 }

@@ -21,7 +21,6 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.ConfirmedRows;
@@ -152,7 +151,7 @@ public final class Salvager {
                         List.of(shown.onFrom(shown.to())));
                 // An unfinished ingest into any source may have rows that had moved here, and that are given up now.
                 List<Change> changes = new ArrayList<>(List.of(noRows));
-                changes.addAll(IngestNotes.doubting(context, "'%s' has been salvaged since".formatted(source)));
+                changes.addAll(SalvageNotes.of(context, "'%s'".formatted(source)));
                 if (!positions.isEmpty()) {
                     changes.add(noteGivenUp(shown, writer.turn().token(), positions));
                 }

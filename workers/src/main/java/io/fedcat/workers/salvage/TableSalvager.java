@@ -22,7 +22,6 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
@@ -95,7 +94,7 @@ public final class TableSalvager {
                                     new TableClient(context).level(),
                                     changes));
                 }
-                changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));
+                changes.addAll(SalvageNotes.of(context, "the table"));
                 turns.any().commit(changes, 0, "salvaged the table").ifPresent(refusal -> {
                     throw new CatalogException(refusal);
                 });

@@ -1,5 +1,6 @@
 package io.fedcat.engines.changes;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Edits;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  * @param attachedIn by source, the oldest schema that set one of its fields. It tells a source from a later one of its name.
  * @param formerSources how many logs and row stores had been detached
  * @param firstToken files with a lower token hold no later row
+ * @param salvage see {@link io.fedcat.engines.splits.SalvageNote#tagOf}
  */
 public record ChangeCursor(
         CatalogId catalogId,
@@ -30,8 +32,9 @@ public record ChangeCursor(
         int formerSources,
         long written,
         long resetAt,
-        long firstToken) {
-    static ChangeCursor at(Table table, long version, RowCounts counts, long firstToken) {
+        long firstToken,
+        @Omittable long salvage) {
+    static ChangeCursor at(Table table, long version, RowCounts counts, long firstToken, long salvage) {
         Map<String, LaneVector> ends = new TreeMap<>();
         Map<String, Long> attachedIn = new TreeMap<>();
         for (Source source : table.sources()) {
@@ -55,7 +58,8 @@ public record ChangeCursor(
                 counts.formerSources().size(),
                 edits.written(),
                 edits.resetAt(),
-                firstToken);
+                firstToken,
+                salvage);
     }
 
     /** Says why origins cannot tell what has changed from here to there, if they cannot. */
@@ -63,8 +67,11 @@ public record ChangeCursor(
         if (!catalogId.equals(later.catalogId) || tableId != later.tableId) {
             return Optional.of("it is another table's, or the table was created again");
         }
-        if (restoredAt != later.restoredAt || version > later.version) {
+        if (restoredAt != later.restoredAt || version > later.version || written > later.written) {
             return Optional.of("the catalog was restored or has gone back");
+        }
+        if (salvage != later.salvage) {
+            return Optional.of("the table has been salvaged since");
         }
         if (resetAt != later.resetAt) {
             return Optional.of("a salvage has brought deleted rows back");

@@ -5,6 +5,7 @@ import static io.fedcat.client.Blocking.await;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.splits.SalvageNote;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.FormatLevel;
@@ -59,12 +60,14 @@ public final class Changes implements AutoCloseable {
         this.since = since;
         await(client.clock()).level().require(FormatLevel.LEVEL_12, "following a table's changes");
         long firstToken = firstTokenFromNowOn(client, name);
+        // Before the cut, so that a salvage in between stops the next run.
+        long salvage = SalvageNote.tagOf(client, name);
         held.add(CutSource.newest(client).take(List.of(name)));
         try {
             Cut cut = held.get(0).cut();
             RowCounts counts = await(client.rowCounts(name));
             this.table = cut.table(name);
-            this.next = ChangeCursor.at(table, cut.version(), counts, firstToken);
+            this.next = ChangeCursor.at(table, cut.version(), counts, firstToken, salvage);
             this.corrected = since != null && counts.correctedAt() > since.version();
             Optional.ofNullable(since)
                     .flatMap(cursor -> cursor.obstacleTo(next, counts))

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Counts which origins a scan has met, and keeps its findings. It is safe for any number of threads. */
 final class Census {
@@ -32,6 +34,9 @@ final class Census {
     private final Table table;
     private final Verifier.LanesBegin lanesBegin;
     private final Map<Lane, Runs> seen = new HashMap<>();
+    /** By source, how many dead origins no store has a row for. */
+    private final Map<String, Long> deadAndGone = new HashMap<>();
+
     private final Map<String, Long> rows = new LinkedHashMap<>();
     private final Map<Kind, List<Finding>> listed = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> affected = new EnumMap<>(Kind.class);
@@ -53,7 +58,11 @@ final class Census {
 
     /** Call it after the scan. A dead row may be in a store still, or have been dropped. */
     synchronized void sawDead(Origin origin) {
-        runsOf(new Lane(origin.source(), origin.lane())).add(new Run(origin.position(), origin.position() + 1));
+        if (runsOf(new Lane(origin.source(), origin.lane()))
+                .add(new Run(origin.position(), origin.position() + 1))
+                .isEmpty()) {
+            deadAndGone.merge(origin.source(), 1L, Long::sum);
+        }
     }
 
     synchronized void counted(Split split, long count) {
@@ -69,10 +78,10 @@ final class Census {
     }
 
     /** Call it once, after the scan. */
-    synchronized Verification conclude(Stores stores, RowCounts counts) {
+    synchronized Verification conclude(Stores stores, RowCounts counts, boolean salvaged) {
         // Rows that could not be read would all show as holes, and bury the finding that explains them.
         if (!affected.containsKey(Kind.MISSING) && !affected.containsKey(Kind.MISFIT)) {
-            reportHoles(stores, counts);
+            reportHoles(stores, counts, salvaged);
         }
         return new Verification(
                 Collections.unmodifiableMap(rows),
@@ -81,7 +90,7 @@ final class Census {
     }
 
     /** A deleted row leaves no mark, so the rows that are absent are a gap only if they outnumber the deletions. */
-    private void reportHoles(Stores stores, RowCounts counts) {
+    private void reportHoles(Stores stores, RowCounts counts, boolean salvaged) {
         Lane written = new Lane(Edits.SOURCE, 0);
         runsOf(written)
                 .holesBelow(table.edits().written())
@@ -89,15 +98,21 @@ final class Census {
         Map<String, Long> absent = new LinkedHashMap<>();
         for (Source source : table.sources()) {
             if (source.kind() != SourceKind.FILES) {
-                absent.putAll(absentFrom(source, stores, counts));
+                absent.putAll(absentFrom(source, stores, counts, salvaged));
             }
         }
+        counts.formerSources().stream()
+                .filter(former -> table.find(former.name()).isEmpty())
+                .collect(Collectors.toMap(
+                        RowCounts.FormerSource::name, former -> former, (first, later) -> first, TreeMap::new))
+                .values()
+                .forEach(former -> absent.putAll(absentFrom(former, counts)));
         Kind kind = sum(absent) > counts.deleted() ? Kind.GAP : Kind.DELETED;
         absent.forEach((detail, count) -> report(kind, count, detail));
     }
 
     /** The rows that entered the table by a source and are in none, as descriptions with their counts. */
-    private Map<String, Long> absentFrom(Source source, Stores stores, RowCounts counts) {
+    private Map<String, Long> absentFrom(Source source, Stores stores, RowCounts counts, boolean salvaged) {
         Map<String, Long> absent = new LinkedHashMap<>();
         long trimmed = 0;
         long unexplained = 0;
@@ -122,8 +137,21 @@ final class Census {
                     - positionsFrom(counted, holes.absent());
         }
         // The log cannot say what it has trimmed, but the hand-offs have counted the positions without a record.
-        long lost =
-                Math.min(trimmed, Math.max(0, unexplained) - counts.skipped().getOrDefault(source.name(), 0L));
+        long skipped = counts.skipped().getOrDefault(source.name(), 0L);
+        long lost = Math.min(trimmed, Math.max(0, unexplained) - skipped);
+        // They have also counted bad records and deletes. Those are dead, and so explain no hole, but look like dropped
+        // rows.
+        long mayBeDead = table.keyed() || source.setsAside() || table.edits().setAside() > 0 || salvaged
+                ? Math.min(skipped, deadAndGone.getOrDefault(source.name(), 0L))
+                : 0;
+        long inDoubt = Math.min(trimmed, Math.max(0, unexplained) - (skipped - mayBeDead)) - Math.max(0, lost);
+        if (inDoubt > 0) {
+            report(
+                    salvaged ? Kind.GAP : Kind.UNCERTAIN,
+                    inDoubt,
+                    "up to %d of the positions that '%s' has trimmed may have lost their rows%s"
+                            .formatted(inDoubt, source.name(), salvaged ? " to a salvage" : ""));
+        }
         if (lost > 0) {
             absent.put(
                     "%d of the positions that '%s' has trimmed held a record, and have no row"
@@ -132,6 +160,17 @@ final class Census {
         }
         // Rows that are handed into a row store keep the origins that they had, so its positions have none.
         long notIngested = counts.notIngested().getOrDefault(source.name(), 0L);
+        if (source.kind() == SourceKind.ROWS
+                && !absent.isEmpty()
+                && counts.formerSources().stream()
+                        .anyMatch(former -> former.name().equals(source.name()))) {
+            report(
+                    Kind.UNCERTAIN,
+                    sum(absent),
+                    "'%s' has since been detached, with the count of the rows that were handed into it"
+                            .formatted(source.name()));
+            return Map.of();
+        }
         if (notIngested == 0) {
             return absent;
         }
@@ -142,6 +181,25 @@ final class Census {
                         "%d of the rows that were ingested into '%s' are in no source"
                                 .formatted(ingested, source.name()),
                         ingested);
+    }
+
+    /** For a detached log. One of which the scan has met no origin may have been attached after this version. */
+    private Map<String, Long> absentFrom(RowCounts.FormerSource log, RowCounts counts) {
+        if (seen.keySet().stream().noneMatch(lane -> lane.source().equals(log.name()))) {
+            return Map.of();
+        }
+        long lost = -counts.skipped().getOrDefault(log.name(), 0L);
+        for (int lane = 0; lane < log.takenBelow().size(); lane++) {
+            lost += positionsFrom(
+                    counts.firstCounted(log.name(), lane),
+                    runsOf(new Lane(log.name(), lane))
+                            .holesBelow(log.takenBelow().get(lane)));
+        }
+        return lost <= 0
+                ? Map.of()
+                : Map.of(
+                        "%d of the rows that came from the detached '%s' are in no source".formatted(lost, log.name()),
+                        lost);
     }
 
     private static long positionsFrom(long first, List<Run> runs) {

@@ -26,7 +26,9 @@ public record Finding(Kind kind, long rows, String detail) {
         /** Rows were published and are in no source, but corrections may have deleted them. It is not a fault by itself. */
         DELETED,
         /** Positions have no row, and a log that leaves some without a record has trimmed them. Its hand-offs did not count those. */
-        SKIPPED;
+        SKIPPED,
+        /** Positions have no row, and the counts neither show a loss nor rule it out. */
+        UNCERTAIN;
 
         @JsonValue
         @Override
@@ -36,6 +38,6 @@ public record Finding(Kind kind, long rows, String detail) {
     }
 
     public boolean isFault() {
-        return kind != Kind.DELETED && kind != Kind.SKIPPED;
+        return kind != Kind.DELETED && kind != Kind.SKIPPED && kind != Kind.UNCERTAIN;
     }
 }

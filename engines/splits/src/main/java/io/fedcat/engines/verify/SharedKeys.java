@@ -1,5 +1,6 @@
 package io.fedcat.engines.verify;
 
+import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SourceSpec;
@@ -12,16 +13,20 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,6 +57,15 @@ public final class SharedKeys {
      * @throws io.fedcat.stores.error.StoreException if a source cannot be read
      */
     public static long count(Stores stores, Table table, SourceSpec attached) {
+        return count(stores, table, attached, List.of());
+    }
+
+    /** As {@link #count}, for the files that the source which {@code attached} replaces lacks. */
+    public static long countInNewFiles(Stores stores, Table table, SourceSpec attached) {
+        return count(stores, table, attached, List.of(table.source(attached.name())));
+    }
+
+    private static long count(Stores stores, Table table, SourceSpec attached, List<Source> compared) {
         List<Source> others = table.sources().stream()
                 .filter(source -> !source.name().equals(attached.name()))
                 .map(source -> source.kind() == SourceKind.LOG ? withUnpublished(stores, table, source) : source)
@@ -60,11 +74,21 @@ public final class SharedKeys {
         List<Source> all = new ArrayList<>(others);
         all.add(history);
         SharedKeys keys = new SharedKeys(stores, table.with(table.changedAt(), table.schema(), all));
-        List<Split> present = keys.splitsOf(others);
+        if (others.stream().allMatch(source -> source.bounds().equals(FileBounds.NONE))) {
+            return 0;
+        }
+        Set<String> known = new SharedKeys(stores, table)
+                .filesOf(compared).stream().map(DataFile::path).collect(Collectors.toSet());
+        List<DataFile> files = keys.filesOf(List.of(history)).stream()
+                .filter(file -> !known.contains(file.path()))
+                .toList();
+        List<Split> present = files.isEmpty() ? List.of() : keys.splitsBeside(history, files);
         if (present.isEmpty()) {
             return 0;
         }
-        List<Split> added = keys.splitsOf(List.of(history));
+        List<Split> added = files.stream()
+                .<Split>map(file -> new Split.OfFile(history.name(), file))
+                .toList();
         return mostRows(present) <= mostRows(added) ? keys.count(present, added) : keys.count(added, present);
     }
 
@@ -99,14 +123,34 @@ public final class SharedKeys {
         return hashes.build();
     }
 
-    private List<Split> splitsOf(List<Source> sources) {
-        List<Split> all = new ArrayList<>();
-        for (Source source : sources) {
-            try (Stream<Split> splits = scan.splits(stores, source)) {
-                splits.forEach(all::add);
+    private List<DataFile> filesOf(List<Source> sources) {
+        return sources.stream()
+                .flatMap(source -> {
+                    Projection keys = Projection.of(scan.table(), source, scan.columns());
+                    return stores.files(scan.table(), source).list(source.files(), keys, keys);
+                })
+                .toList();
+    }
+
+    /** Those of the other sources that may have a key within the bounds of some files. */
+    private List<Split> splitsBeside(Source history, List<DataFile> files) {
+        List<Filter> bounds = new ArrayList<>();
+        for (Column column : scan.columns()) {
+            List<DataFile.Range> ranges = files.stream()
+                    .flatMap(file -> Stream.ofNullable(file.rangeOf(column.id())))
+                    .toList();
+            // Bounds leave out nulls, which only a key never has.
+            if (column.key() && ranges.size() == files.size()) {
+                DataFile.Range all =
+                        ranges.stream().reduce(DataFile.Range::span).orElseThrow();
+                bounds.add(Filter.compare(column, Filter.Operator.AT_LEAST, all.least()));
+                bounds.add(Filter.compare(column, Filter.Operator.AT_MOST, all.most()));
             }
         }
-        return all;
+        try (Stream<Split> splits = scan.where(new Filter.And(bounds))
+                .splitsForAWriter(stores, source -> !source.name().equals(history.name()))) {
+            return splits.toList();
+        }
     }
 
     private static long mostRows(List<Split> splits) {

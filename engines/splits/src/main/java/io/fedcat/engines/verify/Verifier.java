@@ -71,8 +71,10 @@ public final class Verifier {
      * Reads the table on all cores. A split that cannot be read is a finding, and the others are read all the same.
      *
      * @param counts from the table's version, or from a later one
+     * @param salvaged whether the table is known to have given up rows. Those that may be lost then count as a gap.
      */
-    public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin, RowCounts counts) {
+    public static Verification verify(
+            Stores stores, Table table, LanesBegin lanesBegin, RowCounts counts, boolean salvaged) {
         Verifier verifier = new Verifier(stores, table, lanesBegin);
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
@@ -90,7 +92,11 @@ public final class Verifier {
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
         verifier.dead.forEach(verifier.census::sawDead);
-        return verifier.census.conclude(stores, counts);
+        return verifier.census.conclude(stores, counts, salvaged);
+    }
+
+    public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin, RowCounts counts) {
+        return verify(stores, table, lanesBegin, counts, false);
     }
 
     /** Without the catalog's counts, it allows for the deletion of every row that was ever in one of the table's row stores. */
@@ -186,6 +192,9 @@ public final class Verifier {
     private void read(Split split) {
         try (BatchReader rows = scan.stored(stores, split)) {
             long count = count(rows, split);
+            if (scan.table().source(split.source()).hasOwnersDeletes()) {
+                count += scan.mask(stores, split).rangeCardinality(0, split.mostRows());
+            }
             if (split instanceof Split.OfFile && count != split.mostRows()) {
                 census.report(
                         Kind.MISSING,

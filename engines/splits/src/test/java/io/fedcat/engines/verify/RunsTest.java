@@ -6,6 +6,7 @@ import io.fedcat.engines.verify.Runs.Run;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RunsTest {
@@ -39,5 +40,30 @@ class RunsTest {
         BitSet bits = new BitSet();
         runs.forEach(run -> bits.set((int) run.from(), (int) run.to()));
         return bits;
+    }
+
+    @Test
+    void scatteredPositionsTakeLittleHeap() {
+        long before = usedHeap();
+        Runs runs = new Runs();
+        LongStream.range(0, 2_000_000).forEach(half -> runs.add(new Run(2 * half, 2 * half + 1)));
+
+        assertThat(usedHeap() - before).isLessThan(32 << 20);
+        assertThat(runs.holesBelow(4)).containsExactly(new Run(1, 2), new Run(3, 4));
+    }
+
+    @Test
+    void aLongRunMayLieAnywhere() {
+        Runs runs = new Runs();
+        Run far = new Run((1L << 40) - 200_000, (1L << 40) + 131_072);
+        runs.add(far);
+
+        assertThat(runs.holesBelow(Long.MAX_VALUE))
+                .containsExactly(new Run(0, far.from()), new Run(far.to(), Long.MAX_VALUE));
+    }
+
+    private static long usedHeap() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

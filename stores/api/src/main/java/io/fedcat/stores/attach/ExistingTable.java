@@ -4,6 +4,7 @@ import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Snapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +61,16 @@ public record ExistingTable(
     }
 
     public ExistingTable following(@Nullable RestTable table) {
-        return new ExistingTable(
-                location, snapshotId, pointer.following(table), fields, ancestry, maintainedLocations, laterMetadata);
+        return with(pointer.following(table));
+    }
+
+    /** Has a follower take no snapshot whose new files share a key with another source. */
+    public ExistingTable comparingKeys() {
+        return with(pointer.withMore(Map.of(FieldNotes.COMPARES_KEYS, ManifestListPointer.NO_FIELD)));
+    }
+
+    private ExistingTable with(ManifestListPointer other) {
+        return new ExistingTable(location, snapshotId, other, fields, ancestry, maintainedLocations, laterMetadata);
     }
 
     public ExistingSnapshot snapshot() {

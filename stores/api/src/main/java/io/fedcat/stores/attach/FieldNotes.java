@@ -18,6 +18,9 @@ public record FieldNotes(Map<String, Integer> ids) {
     private static final String DEFAULT = "\3";
     private static final String UNDECIDED = "\4";
 
+    /** The key that has a follower compare the keys of new files with those of the other sources. */
+    static final String COMPARES_KEYS = "\5";
+
     /** The name by which the table knows an inner field. Its value is the id of the field at the top. */
     public static String keyOfName(int inner, String name) {
         return NAME + inner + "." + name;
@@ -49,7 +52,7 @@ public record FieldNotes(Map<String, Integer> ids) {
 
     /** Whether a key says something of the files, and not of the table that reads them. */
     public static boolean isOfFiles(String key) {
-        return !key.startsWith(NAME) && !key.startsWith(UNDECIDED);
+        return !key.startsWith(NAME) && !key.startsWith(UNDECIDED) && !key.equals(COMPARES_KEYS);
     }
 
     /** The path that a key gives an id, if it does. */

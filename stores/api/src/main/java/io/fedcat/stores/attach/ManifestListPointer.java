@@ -85,6 +85,10 @@ public record ManifestListPointer(
         return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, table);
     }
 
+    public boolean comparesKeys() {
+        return ids.containsKey(FieldNotes.COMPARES_KEYS);
+    }
+
     ManifestListPointer withMore(Map<String, Integer> notes) {
         Map<String, Integer> all = new HashMap<>(ids);
         all.putAll(notes);

@@ -1,0 +1,15 @@
+# A followed table repeated rows of the log
+
+Date: 2027-01-09. Area: stores. Status: open. Ids: K16.
+
+Found by an earlier check of the promises.
+
+**How it showed.** A lake was fed from the same topic as the table that followed it, and each row showed twice.
+
+**Cause.** Only the first attachment compared keys.
+
+**What was tried.** The follower compares the keys of each snapshot's new files with the other sources, within those files' bounds, and keeps the last snapshot if any is shared. That mends a lake that lags its topic. A row that reaches the log or the row store after the lake still shows twice: publishers would have to search the lake for each record. So it does in a table that an earlier release attached, until it is attached again, since nothing says whether that had `--no-check`.
+
+**Test.** `AttachedTableIT.aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog`.
+
+**Cost.** Each snapshot reads the other sources' keys within the new files' bounds. With random keys, or none, that is all of their rows.
