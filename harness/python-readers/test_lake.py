@@ -57,12 +57,13 @@ class LakeTest(unittest.TestCase):
         self.assertIn(os.path.basename(first_list), self.rig.attempt("sql", "--at", pinned, f"FROM {table}").stderr)
         self.rig.run("verify", table)
 
-    def test_an_inner_field_that_its_owner_has_renamed_is_refused(self) -> None:
+    def test_an_inner_field_that_its_owner_has_renamed_keeps_its_values(self) -> None:
         owners = self.rig.plain.create_table("plain.renamed", SCHEMA)
         owners.append(rows(0))
         owners.update_schema().rename_column("route.port", "harbour").commit()
         table = self.rig.create("renamed", {"id": "long", "route": "struct<harbour: string, legs: list<int>>"})
-        self.assertIn("'route.port'", self.rig.attempt("table", "attach-iceberg", table, owners.metadata_location).stderr)
+        self.rig.run("table", "attach-iceberg", table, owners.metadata_location)
+        self.assertEqual(self.rig.sql(f"SELECT route.harbour FROM {table}"), [{"harbour": "p0"}])
 
     def test_an_inner_field_that_its_owner_has_dropped_is_null(self) -> None:
         owners = self.rig.plain.create_table("plain.dropped", SCHEMA)

@@ -101,11 +101,15 @@ class ArchitectureTest {
 
     /** They look for rows with a scan of the table. */
     @Test
-    void amongTheWorkersOnlyRecoveryCorrectionsKeysAndPurgesUseAnEngine() {
+    void amongTheWorkersOnlyRecoveryCorrectionsKeysFollowersAndPurgesUseAnEngine() {
         noClasses()
                 .that(inModules(Stream.of("workers"))
-                        .and(not(inModules(
-                                Stream.of("workers.recovery", "workers.correct", "workers.keyed", "workers.purge")))))
+                        .and(not(inModules(Stream.of(
+                                "workers.recovery",
+                                "workers.correct",
+                                "workers.keyed",
+                                "workers.follow",
+                                "workers.purge")))))
                 .should()
                 .dependOnClassesThat(inModules(Stream.of("engines")))
                 .check(CLASSES);
