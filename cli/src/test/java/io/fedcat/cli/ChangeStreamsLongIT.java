@@ -4,37 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.engines.splits.TableScan;
 import io.fedcat.local.Exits;
-import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.local.stores.Artifacts;
-import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.PostgresServer;
-import io.fedcat.model.schema.Column;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.Values;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Properties;
 import java.util.Random;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,48 +28,29 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keyed tables on a real Kafka, which get their changes from Debezium on PostgreSQL, or from a producer with transactions. */
 @Tag(LocalCluster.REAL_NODES)
-@SuppressWarnings("NullAway.Init") // JUnit fills the field.
-class ChangeStreamsLongIT extends OnOneNode {
-    private static final Duration PATIENCE = Duration.ofMinutes(4);
+class ChangeStreamsLongIT extends OnKafkaConnect {
     private static final int KEYS = 400;
+
+    private static final String DEFAULTS = """
+            connector.class=io.debezium.connector.postgresql.PostgresConnector
+            plugin.name=pgoutput
+            topic.prefix=shop""";
 
     /** They do not compress, so PostgreSQL stores them apart, and leaves them out of the updates that keep them. */
     private static final String NEW_ROW =
             "'new', 1.25, (SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 100)),"
                     + " (SELECT array_agg((random() * 2e9)::int) FROM generate_series(1, 600))";
 
-    private static KafkaBroker kafka;
-
-    @BeforeAll
-    static void startKafka() {
-        kafka = new KafkaBroker(dir.resolve("kafka"));
-        kafka.start();
-    }
-
-    @AfterAll
-    static void stopKafka() {
-        kafka.close();
-    }
-
     @Test
     void theTableBecomesEqualToPostgresqlsThoughDebeziumThePoolAndKafkaAreKilled() throws IOException, SQLException {
-        String definition = Files.readString(Path.of("..", "examples", "orders.yaml"))
-                .replace("shop/orders/log", kafka.createTopic("shop.public.orders", 3, Map.of("retention.ms", "-1")))
-                .replace("lanes: 1", "lanes: 3")
-                .replace("10s", "1s");
-        run(
-                        "table create --store-dir",
-                        dir.resolve("stores"),
-                        "-f",
-                        Files.writeString(dir.resolve("orders.yaml"), definition))
-                .text();
+        createOrders();
         run("schema add-column shop.orders note string").text();
         run("schema add-column shop.orders marks list<int>").text();
         try (PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
@@ -94,9 +60,9 @@ class ChangeStreamsLongIT extends OnOneNode {
                     db,
                     "CREATE TABLE orders (id bigint PRIMARY KEY, status text, total numeric(12,2), note text, marks int[])");
             execute(db, "INSERT INTO orders SELECT i, %s FROM generate_series(0, %s, 2) i".formatted(NEW_ROW, KEYS));
-            ProcessBuilder connect = connect(postgres);
+            ProcessBuilder connect = connect(postgres, DEFAULTS);
             Process debezium = start(connect);
-            FedcatProcess pool = new FedcatProcess(cluster, "workers --claim-ttl 3s", "-XX:TieredStopAtLevel=1");
+            FedcatProcess pool = startPool();
             try {
                 Random random = new Random(1);
                 for (String victim : List.of("debezium", "pool", "kafka", "debezium", "nobody")) {
@@ -106,14 +72,14 @@ class ChangeStreamsLongIT extends OnOneNode {
                         debezium = start(connect);
                     } else if (victim.equals("pool")) {
                         pool.close();
-                        pool = new FedcatProcess(cluster, "workers --claim-ttl 3s", "-XX:TieredStopAtLevel=1");
+                        pool = startPool();
                     } else if (victim.equals("kafka")) {
                         kafka.kill();
                         kafka.start();
                     }
                 }
                 execute(db, "INSERT INTO orders VALUES (-1, %s)".formatted(NEW_ROW));
-                Map<String, String> expected = rowsOf(db);
+                Map<String, String> expected = rowsOf(db, "id, status, total, note, to_json(marks)");
                 await().atMost(PATIENCE)
                         .pollInterval(Duration.ofSeconds(1))
                         .untilAsserted(() -> assertThat(differingKeys(rowsOf(stores, "shop.orders"), expected))
@@ -134,14 +100,7 @@ class ChangeStreamsLongIT extends OnOneNode {
 
     @Test
     void tombstonesDeleteByTheirKeyUnlessTheirTransactionIsAborted() throws IOException {
-        run("table create -f", Files.writeString(dir.resolve("stock.yaml"), """
-                table: shop.stock
-                upsert: {}
-                columns: [{name: id, type: long, key: true}, {name: left, type: int}]
-                sources: [{name: log, kind: log, lanes: 1, location: "%s"}, {name: files, kind: files, location: "%s"}]
-                """.formatted(
-                                kafka.createTopic("stock", 1, Map.of("retention.ms", "-1")), dir.resolve("stock"))))
-                .text();
+        createKeyed("stock", 1, "{name: id, type: long, key: true}, {name: left, type: int}", "{}");
         Map<String, Object> config = Map.of(
                 "bootstrap.servers", kafka.address(), "transactional.id", "stock", "transaction.timeout.ms", 600_000);
         try (Stores stores = new Stores();
@@ -175,13 +134,118 @@ class ChangeStreamsLongIT extends OnOneNode {
     }
 
     @Test
+    void aTombstoneFindsItsRowHoweverItsKeyIsWritten() throws IOException {
+        createKeyed("skus", 1, "{name: id, type: string, key: true}", "{}");
+        String braces = "{6b29fc40}";
+        String likeJson = "{\"id\":\"b\"}";
+        String wrapped = "\"e\"";
+        try (Producer<String, String> producer = producer()) {
+            Stream.of("a", "b", "c", "d", "e", braces, likeJson)
+                    .forEach(id -> send(producer, "skus", 0, id, rowWithId(id)));
+            send(producer, "skus", 0, rowWithId(wrapped), rowWithId(wrapped));
+            Stream.of(braces, likeJson, likeJson, "\"c\"", "{\"schema\": {}, \"payload\": \"d\"}", wrapped)
+                    .forEach(key -> send(producer, "skus", 0, key, null));
+        }
+        assertThat(publishedRows("skus")).containsExactly(wrapped, "a", "b");
+    }
+
+    @Test
+    void aTombstoneMayNameTheKeyColumns() throws IOException {
+        createKeyed(
+                "lines",
+                1,
+                "{name: item_id, type: long, key: true}, {name: order_id, type: long, key: true}",
+                "{item_id: item.id, order_id: order.id}");
+        try (Producer<String, String> producer = producer()) {
+            Stream.of(1, 2)
+                    .forEach(item -> send(
+                            producer,
+                            "lines",
+                            0,
+                            "any",
+                            "{\"order\": {\"id\": 1}, \"item\": {\"id\": %s}}".formatted(item)));
+            send(producer, "lines", 0, "{\"order_id\": 1, \"item_id\": 2}", null);
+        }
+        assertThat(publishedRows("lines")).containsExactly("1 1");
+    }
+
+    /** The longer backlog takes several rounds. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void aKeysOlderRecordInAnotherPartitionLoses(int backlog) throws IOException {
+        String name = "moved" + backlog;
+        createKeyed(name, 2, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        String filler = "{\"id\": 0, \"status\": \"\", \"unread\": \"%s\"}".formatted("x".repeat(200_000));
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer()) {
+            IntStream.range(0, backlog)
+                    .mapToObj(i -> new ProducerRecord<>(name, 1, now - backlog + i, "0", filler))
+                    .forEach(record -> send(producer, record));
+            send(producer, new ProducerRecord<>(name, 1, now, "1", "{\"id\": 1, \"status\": \"old\"}"));
+            send(producer, new ProducerRecord<>(name, 1, now, "2", "{\"id\": 2, \"status\": \"old\"}"));
+            send(producer, new ProducerRecord<>(name, 0, now + 1, "1", "{\"id\": 1, \"status\": \"new\"}"));
+            send(producer, new ProducerRecord<>(name, 0, now + 1, "2", (String) null));
+        }
+        assertThat(publishedRows(name)).filteredOn(row -> !row.startsWith("0")).containsExactly("1 new");
+        run("mover --from log --to files --leave 0s --every 0s --once shop." + name)
+                .text();
+        run("verify shop." + name).text();
+    }
+
+    @Test
+    void anUpdateOfManyLongRowsFitsASmallHeap() throws IOException {
+        run(
+                        "table create --store-dir",
+                        dir.resolve("stores"),
+                        "-f",
+                        Files.writeString(
+                                dir.resolve("long.yaml"),
+                                Files.readString(Path.of("..", "examples", "orders.yaml"))
+                                        .replace("orders", "long")
+                                        .replaceFirst(".*move: .*\n", "")))
+                .text();
+        int rows = 3000;
+        ingestLong(rows, 1, "x".repeat(100_000));
+        run("mover shop.long --from log --to files --leave 0s --every 0s --once")
+                .text();
+        try (Stores stores = new Stores()) {
+            Table table = table("shop.long");
+            stores.log(table, table.source("log"))
+                    .append(
+                            0,
+                            longRows(rows, 2, "__debezium_unavailable_value")
+                                    .map(row -> "{\"op\": \"u\", \"after\": %1$s, \"source\": %1$s}"
+                                            .formatted(row)
+                                            .getBytes(StandardCharsets.UTF_8))
+                                    .toList());
+        }
+        try (FedcatProcess publisher = new FedcatProcess(cluster, "publisher shop.long", "-Xmx256m")) {
+            await().atMost(PATIENCE).until(() -> table("shop.long").edits().written() == rows);
+        }
+        assertThat(run("sql --csv", "SELECT min(lsn), min(length(status)) FROM shop.long")
+                        .text())
+                .contains("2,100000");
+    }
+
+    private static void ingestLong(int rows, int lsn, String status) throws IOException {
+        Path input = Files.write(dir.resolve("long.jsonl"), (Iterable<String>)
+                () -> longRows(rows, lsn, status).iterator());
+        run("ingest shop.long", input).text();
+        Files.delete(input);
+    }
+
+    private static Stream<String> longRows(int rows, int lsn, String status) {
+        return IntStream.range(0, rows)
+                .mapToObj(id -> "{\"id\": %s, \"lsn\": %s, \"status\": \"%s\"}".formatted(id, lsn, status));
+    }
+
+    @Test
     void aProposedDefinitionFollowsAChangeStreamWithABadRecord() throws IOException {
         String topic = kafka.createTopic("parcels", 2, Map.of("retention.ms", "-1"));
         run("table create shop.parcels --from-topic", topic).assertFailed(ExitCode.FAILED, "found none");
         String change = """
                 {"op": "%s", "before": {"id": %d}, "after": %s, "source": {"lsn": %d}}""";
-        try (Producer<String, String> producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+        try (Producer<String, String> producer = producer()) {
             List<String> values = List.of(
                     change.formatted("u", 1, "{\"id\": 1, \"it's: #1\": \"new\"}", 20),
                     change.formatted("c", 2, "{\"id\": 2}", 30),
@@ -210,7 +274,48 @@ class ChangeStreamsLongIT extends OnOneNode {
     }
 
     private static void send(Producer<String, String> producer, String key, @Nullable String value) {
-        var unused = producer.send(new ProducerRecord<>("stock", key, value));
+        send(producer, "stock", 0, key, value);
+    }
+
+    private static void send(
+            Producer<String, String> producer, String topic, int lane, String key, @Nullable String value) {
+        send(producer, new ProducerRecord<>(topic, lane, key, value));
+    }
+
+    private static void send(Producer<String, String> producer, ProducerRecord<String, String> record) {
+        var unused = producer.send(record);
+    }
+
+    private static Producer<String, String> producer() {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer());
+    }
+
+    private static String rowWithId(String id) {
+        return new String(Json.write(Map.of("id", id)), StandardCharsets.UTF_8);
+    }
+
+    private static void createKeyed(String name, int lanes, String columns, String mapping) throws IOException {
+        run("table create -f", Files.writeString(dir.resolve(name + ".yaml"), """
+                table: shop.%s
+                upsert: {}
+                columns: [%s]
+                sources: [{name: log, kind: log, lanes: %s, location: "%s", mapping: %s}, {name: files, kind: files, location: "%s"}]
+                """.formatted(
+                                name,
+                                columns,
+                                lanes,
+                                kafka.createTopic(name, lanes, Map.of("retention.ms", "-1")),
+                                mapping,
+                                dir.resolve(name))))
+                .text();
+    }
+
+    private static List<String> publishedRows(String name) {
+        run("publisher --once shop." + name).text();
+        try (Stores stores = new Stores()) {
+            return List.copyOf(rowsOf(stores, "shop." + name).values());
+        }
     }
 
     /** Runs transactions, of which some roll back, until the table has taken in many changes. Each cut on the way must have each key once. */
@@ -235,126 +340,12 @@ class ChangeStreamsLongIT extends OnOneNode {
             if (random.nextInt(10) == 0) {
                 rowsOf(stores, "shop.orders");
             }
-            // Without saved offsets Debezium would take a new snapshot, and never send the deletes before that.
-            return published() >= goal
-                    && Files.exists(offsets())
-                    && Files.readString(offsets(), StandardCharsets.ISO_8859_1).contains("lsn_commit");
+            return published() >= goal && hasSavedOffsets();
         });
-    }
-
-    private static Path offsets() {
-        return dir.resolve("connect").resolve("offsets");
-    }
-
-    private static Stream<String> differingKeys(Map<String, String> one, Map<String, String> other) {
-        return Stream.concat(one.keySet().stream(), other.keySet().stream())
-                .filter(key -> !Objects.equals(one.get(key), other.get(key)));
     }
 
     private static long published() {
         return LongStream.of(table("shop.orders").source("log").lanes().end().toArray())
                 .sum();
-    }
-
-    private static Map<String, String> rowsOf(Stores stores, String name) {
-        Table table = table(name);
-        List<Column> columns = table.schema().columns().stream()
-                .filter(column -> !column.name().equals("lsn"))
-                .toList();
-        Map<String, String> rows = new TreeMap<>();
-        for (Row row : TableScan.of(table).select(columns).rows(stores).toList()) {
-            String text = row.values().stream()
-                    .map(value -> value == null ? "null" : Values.text(value))
-                    .collect(Collectors.joining(" "));
-            assertThat(rows.put(String.valueOf(row.get(0)), text))
-                    .as("another row with the key %s", row.get(0))
-                    .isNull();
-        }
-        return rows;
-    }
-
-    private static Map<String, String> rowsOf(Connection db) throws SQLException {
-        Map<String, String> rows = new TreeMap<>();
-        try (Statement statement = db.createStatement();
-                ResultSet found = statement.executeQuery(
-                        "SELECT id, concat_ws(' ', id, status, total, note, to_json(marks)) FROM orders")) {
-            while (found.next()) {
-                rows.put(found.getString(1), found.getString(2));
-            }
-        }
-        return rows;
-    }
-
-    private static Connection startForDebezium(PostgresServer postgres) throws SQLException {
-        Properties login = new Properties();
-        login.putAll(postgres.settings());
-        String url = "jdbc:" + postgres.location() + "/postgres";
-        postgres.start();
-        try (Connection db = DriverManager.getConnection(url, login)) {
-            execute(db, "ALTER SYSTEM SET wal_level = logical");
-        }
-        postgres.kill();
-        postgres.start();
-        return DriverManager.getConnection(url, login);
-    }
-
-    private static void execute(Connection db, String sql) throws SQLException {
-        try (Statement statement = db.createStatement()) {
-            statement.execute(sql);
-        }
-    }
-
-    /** The converters are Connect's usual ones, which send a schema with each record. After a kill it repeats what followed its last offsets. */
-    private static ProcessBuilder connect(PostgresServer postgres) throws IOException {
-        Path home = Files.createDirectories(dir.resolve("connect"));
-        Path worker = Files.writeString(home.resolve("worker.properties"), """
-                bootstrap.servers=%s
-                listeners=http://127.0.0.1:0
-                key.converter=org.apache.kafka.connect.json.JsonConverter
-                value.converter=org.apache.kafka.connect.json.JsonConverter
-                offset.storage.file.filename=%s
-                offset.flush.interval.ms=10000
-                plugin.discovery=service_load
-                """.formatted(kafka.address(), offsets()));
-        URI address = URI.create(postgres.location());
-        Path connector = Files.writeString(home.resolve("orders.properties"), """
-                name=orders
-                connector.class=io.debezium.connector.postgresql.PostgresConnector
-                plugin.name=pgoutput
-                topic.prefix=shop
-                database.hostname=%s
-                database.port=%s
-                database.dbname=postgres
-                database.user=%s
-                database.password=%s
-                """.formatted(
-                        address.getHost(),
-                        address.getPort(),
-                        postgres.settings().get("user"),
-                        postgres.settings().get("password")));
-        return new ProcessBuilder(
-                        Jvm.JAVA.toString(),
-                        "-Xmx512m",
-                        "-XX:+UseSerialGC",
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:-UsePerfData",
-                        "-cp",
-                        Artifacts.classPath(ChangeStreamsLongIT.class, "debezium", home),
-                        "org.apache.kafka.connect.cli.ConnectStandalone",
-                        worker.toString(),
-                        connector.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        home.resolve("connect.log").toFile()));
-    }
-
-    private static Process start(ProcessBuilder command) throws IOException {
-        Process process = command.start();
-        cluster.own(process.toHandle());
-        return process;
-    }
-
-    private static Table table(String name) {
-        return client.cut(TableName.parse(name)).join().table();
     }
 }

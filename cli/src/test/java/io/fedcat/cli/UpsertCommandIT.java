@@ -1,9 +1,14 @@
 package io.fedcat.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** {@code table upsert} on a table that has rows and deletes. */
@@ -35,6 +40,64 @@ class UpsertCommandIT extends LoadedTables {
 
         assertThat(rows()).containsExactly("1,shipped", "2,placed");
         run("verify", table).text();
+    }
+
+    @Test
+    void deletesAreRememberedWhileTheTableIsPlainOrHasNoOrder() throws IOException {
+        createWithAnUpdateAndADelete();
+        run("table upsert --off", table).text();
+        run("table upsert", table).text();
+        ingest("3,1,placed");
+        run("table upsert --order-by version", table).text();
+        ingest(FIRST);
+        assertThat(rows()).containsExactly("1,shipped", "3,placed");
+    }
+
+    @Test
+    void anotherOrderForgetsTheDeletesOnlyWhenToldTo() throws IOException {
+        createWithAnUpdateAndADelete();
+        run("schema add-column " + table + " rank long").text();
+        assertThat(run("table upsert --order-by rank", table).err()).contains("--forget-deletes");
+        run("table upsert --order-by rank --forget-deletes", table).text();
+        ingest("2,1,again");
+        assertThat(rows()).containsExactly("1,shipped", "2,again");
+    }
+
+    @Test
+    void keyingATableAppliesTheDeletesThatItsLogHolds() throws IOException {
+        createWithAnUpdateAndADelete();
+        ingest("3,1,placed");
+        run("table upsert --off", table).text();
+        produce(
+                "{'id':1,'version':3,'fedcat:op':'d'}",
+                "{'id':2,'version':3,'fedcat:op':'d'}",
+                "{'id':3,'version':0,'fedcat:op':'d'}");
+        run("mover --once --leave 0s --from log --to files", table).text();
+        run("table upsert --order-by version --drop-duplicates", table).text();
+        assertThat(rows()).containsExactly("3,placed");
+    }
+
+    @Test
+    void aTableThatIsKeyedForDebeziumLaterReadsItsEnvelopes() throws IOException {
+        create(COLUMNS, "").text();
+        run("schema remap-column " + table + " version log source.lsn").text();
+        run("table upsert --debezium --order-by version", table).text();
+        produce("{'op':'c','after':{'id':1,'status':'paid'},'source':{'lsn':5}}");
+        assertThat(sql("FROM @")).containsExactly("1,5,paid");
+    }
+
+    private void produce(String... records) {
+        Table now = client.cut(TableName.parse(table)).join().table();
+        try (Stores stores = new Stores()) {
+            stores.join(now, now.source("log"), now.schema().id());
+            stores.log(now, now.source("log"))
+                    .append(
+                            0,
+                            Stream.of(records)
+                                    .map(text -> text.replace('\'', '"').getBytes(UTF_8))
+                                    .toList());
+        }
+        run("publisher --once", table).text();
     }
 
     private void createWithAnUpdateAndADelete() throws IOException {

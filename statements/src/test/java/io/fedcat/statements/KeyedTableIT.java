@@ -1,23 +1,15 @@
 package io.fedcat.statements;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
-import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.verify.Verifier;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.Patience;
-import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
-import io.fedcat.model.change.Change;
-import io.fedcat.model.change.ColumnSpec;
-import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -28,27 +20,18 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
-import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.BadRecords;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogEnds;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.workers.Segmenting;
-import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
-import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.keyed.Rekeying;
-import io.fedcat.workers.move.Mover;
-import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.purge.Purge;
 import io.fedcat.workers.salvage.TableSalvager;
@@ -61,55 +44,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A keyed table on a local log, under its publisher, statements and the other workers. */
-@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
-class KeyedTableIT {
-    private static final TableName TABLE = TableName.parse("port.loads");
-    private static final UpsertSpec ORDERED = new UpsertSpec(List.of("seq"), null, 0);
-    private static final UpsertSpec DEBEZIUM = new UpsertSpec(List.of("seq"), Upsert.Format.DEBEZIUM, 0);
-
-    @TempDir
-    private Path dir;
-
-    private LocalCluster cluster;
-    private FedcatClient client;
-    private final Stores stores = new Stores();
-    private final SqlEngine engine = new SqlEngine(stores);
-    private Statements statements;
-
-    /** It keeps its index from one round to the next. */
-    private Publisher publisher;
-
-    @BeforeEach
-    void start() {
-        cluster = LocalCluster.in(dir.resolve("cluster"))
-                .nodes(1)
-                .retention(Duration.ofSeconds(1))
-                .inMemory()
-                .start();
-        client = FedcatClient.connect(cluster.clientOptions());
-        statements = new Statements(client, stores, "ana");
-        publisher = new Publisher(context().withSegmenting(Segmenting.ALWAYS), "log", Duration.ZERO);
-    }
-
-    @AfterEach
-    void stop() {
-        try (LocalCluster nodes = cluster;
-                FedcatClient open = client;
-                Stores own = stores) {
-            publisher.close();
-        }
-    }
-
+class KeyedTableIT extends KeyedTables {
     @Test
     void aReplayChangesNothingWhicheverPublisherMeetsItAndWhereverTheRowsAre() {
         create(ORDERED);
@@ -146,7 +88,7 @@ class KeyedTableIT {
         send(stream);
         statements.execute("DELETE FROM port.loads WHERE id = 3");
         send(stream);
-        assertThat(rows()).containsExactly("1:b", "3:latest");
+        assertThat(rows()).containsExactly("1:b");
     }
 
     @Test
@@ -331,9 +273,10 @@ class KeyedTableIT {
         moveAndFold();
         send(put(2, 1, "second"));
 
-        assertThat(Rekeying.apply(context(), ORDERED, false)).isEqualTo(2);
+        assertThat(Rekeying.apply(context(), ORDERED, Set.of())).isEqualTo(2);
         assertThat(rows()).hasSize(4);
-        assertThat(Rekeying.apply(context(), ORDERED, true)).isEqualTo(2);
+        assertThat(Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES)))
+                .isEqualTo(2);
         assertThat(rows()).containsExactly("1:late", "2:second");
         send(put(1, 1, "early"), delete(2, 2));
         assertThat(rows()).containsExactly("1:late");
@@ -449,97 +392,5 @@ class KeyedTableIT {
         publish(new Publisher(context(), "log", Duration.ZERO));
         assertThat(rows()).containsExactly("1:open");
         assertVerified();
-    }
-
-    private static String put(int id, int seq, String status) {
-        return "{\"id\":%s,\"seq\":%s,\"status\":\"%s\"}".formatted(id, seq, status);
-    }
-
-    private static String delete(int id, int seq) {
-        return "{\"id\":%s,\"seq\":%s,\"fedcat:op\":\"d\"}".formatted(id, seq);
-    }
-
-    private static String envelope(String op, int id, int lsn, String status) {
-        String row = "{\"id\":%s,\"status\":\"%s\"}".formatted(id, status);
-        return "{\"before\":%s,\"after\":%s,\"source\":{\"lsn\":%s},\"op\":\"%s\"}"
-                .formatted(op.equals("d") ? row : null, op.equals("d") ? null : row, lsn, op);
-    }
-
-    private static String committedAfter(int lsn, String envelope) {
-        return envelope.replace("\"lsn\"", "\"sequence\":\"[\\\"%s\\\",\\\"0\\\"]\",\"lsn\"".formatted(lsn));
-    }
-
-    private void create(@Nullable UpsertSpec upsert) {
-        save(new CreateTable(
-                TABLE,
-                List.of(
-                        new ColumnSpec("id", ColumnType.parse("int"), true),
-                        new ColumnSpec("seq", ColumnType.parse("long"), false),
-                        new ColumnSpec("status", ColumnType.parse("string"), false)),
-                List.of(
-                        log(upsert),
-                        SourceSpec.files("files", dir.resolve("files").toString())),
-                upsert));
-    }
-
-    private SourceSpec log(@Nullable UpsertSpec upsert) {
-        Map<String, String> mapping = DEBEZIUM.equals(upsert) ? Map.of("seq", "source.lsn") : Map.of();
-        return new SourceSpec(
-                "log", SourceKind.LOG, dir.resolve("log").toString(), 2, LaneVector.EMPTY, null, 0, mapping);
-    }
-
-    private void send(String... records) {
-        append(0, List.of(records));
-        publish(publisher);
-    }
-
-    private void append(int lane, List<String> records) {
-        Table table = table();
-        stores.join(table, table.source("log"), table.schema().id());
-        stores.log(table, table.source("log"))
-                .append(lane, records.stream().map(text -> text.getBytes(UTF_8)).toList());
-    }
-
-    private static void publish(Publisher one) {
-        try {
-            one.drain();
-        } finally {
-            one.standDown();
-        }
-    }
-
-    private void moveAndFold() {
-        String from = "log";
-        new Mover(context(), Route.of(from, "files").every(Duration.ZERO).lanesPerHandOff(Integer.MAX_VALUE)).drain();
-        new Folder(context(), "files", Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
-    }
-
-    private List<String> rows() {
-        return engine
-                .query("SELECT id || ':' || status FROM port.loads ORDER BY id", CutSource.newest(client))
-                .toList()
-                .stream()
-                .map(row -> String.valueOf(row.get(0)))
-                .toList();
-    }
-
-    private void assertVerified() {
-        assertThat(Verifier.verify(stores, table()).findings()).isEmpty();
-    }
-
-    private void alter(SchemaEdit edit) {
-        save(new Alter(TABLE, table().schema().id(), List.of(edit)));
-    }
-
-    private void save(Change... changes) {
-        client.submit(Commit.of("ana", changes)).join().orThrow();
-    }
-
-    private Table table() {
-        return client.cut(TABLE).join().table();
-    }
-
-    private WorkerContext context() {
-        return WorkerContext.of(client, stores, TABLE, "worker").withListener(event -> {});
     }
 }

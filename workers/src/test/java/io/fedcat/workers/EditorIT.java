@@ -286,7 +286,7 @@ class EditorIT extends OnOneTable {
                         DeadSet.NONE,
                         Optional.of(new ArrayDeque<>(changes.build().added())::poll),
                         0,
-                        new Graves(0));
+                        Graves.of(staged.table().schema()));
             }
         }
 

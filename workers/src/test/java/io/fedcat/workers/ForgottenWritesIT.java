@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,7 +71,7 @@ class ForgottenWritesIT {
             toEdit.handOff(3);
             toKey.commit(new DetachSource(toKey.name(), toKey.table().schema().id(), ROWS, false));
             toKey.handOff(3);
-            Rekeying.apply(toKey.context("operator"), new UpsertSpec(List.of(), null, 0), false);
+            Rekeying.apply(toKey.context("operator"), new UpsertSpec(List.of(), null, 0), Set.of());
             Sweep.run(toScreen.context("operator"));
             first.ingest(ROWS, 20);
             second.handOff(20);

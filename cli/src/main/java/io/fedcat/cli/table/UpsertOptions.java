@@ -13,7 +13,9 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,13 +53,23 @@ final class UpsertOptions {
     @Option(names = "--drop-duplicates", description = "Delete the rows that are not their key's latest.")
     boolean dropsDuplicates;
 
+    @Option(
+            names = "--forget-deletes",
+            description = "Forget the remembered deletes, so that any record can bring their keys back.")
+    boolean forgetsDeletes;
+
     @Option(names = "--off", description = "Let each later record add a row again.")
     boolean off;
 
     Result apply(WorkerContext context) {
         TableName name = context.table();
         if (off) {
-            if (debezium != null || dropsDuplicates || rememberDeletes != 0 || dropsOrder || !orderBy.isEmpty()) {
+            if (debezium != null
+                    || dropsDuplicates
+                    || forgetsDeletes
+                    || rememberDeletes != 0
+                    || dropsOrder
+                    || !orderBy.isEmpty()) {
                 throw ExitCode.USAGE.failure("expected --off alone; found other options too");
             }
             TableClient catalog = new TableClient(context);
@@ -65,7 +77,14 @@ final class UpsertOptions {
             return new Result(name, false, 0);
         }
         UpsertSpec upsert = laidOver(new TableClient(context).table().schema());
-        long duplicates = Rekeying.apply(context, upsert, dropsDuplicates);
+        Set<Rekeying.Loss> accepted = EnumSet.noneOf(Rekeying.Loss.class);
+        if (dropsDuplicates) {
+            accepted.add(Rekeying.Loss.DUPLICATES);
+        }
+        if (forgetsDeletes) {
+            accepted.add(Rekeying.Loss.DELETES);
+        }
+        long duplicates = Rekeying.apply(context, upsert, accepted);
         if (duplicates > 0 && !dropsDuplicates) {
             throw ExitCode.REFUSED.failure(
                     "expected one row for each key; found %s more. Nothing was changed. To keep only each key's latest, add --drop-duplicates"

@@ -179,6 +179,11 @@ public interface LogStore extends LaneStore {
         return LogTail.of(this, published, lanes);
     }
 
+    /** As {@link #tail}. If that leaves records for later, the lanes end at about the same timestamp, so that no record overtakes an older one of another lane. */
+    default LogTail tailInStep(LaneBounds published, List<Integer> lanes, long mostBytes) {
+        return tail(published, lanes, mostBytes);
+    }
+
     /** The ends that {@link #checkGrownLanes} would give, for a publisher whose {@linkplain #tail tails} do the checking. */
     default LaneVector endsOfAll(LaneBounds published) {
         return checkGrownLanes(published).end();

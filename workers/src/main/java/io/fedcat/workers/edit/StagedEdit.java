@@ -1,7 +1,5 @@
 package io.fedcat.workers.edit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.table.Author;
@@ -12,8 +10,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
@@ -69,7 +67,7 @@ public final class StagedEdit {
 
     /** @param killed none of which is dead in the table */
     public Edit killing(DeadSet killed) {
-        return of(killed, Optional.empty(), 0, new Graves(0));
+        return of(killed, Optional.empty(), 0, Graves.of(table.schema()));
     }
 
     /**
@@ -89,7 +87,7 @@ public final class StagedEdit {
 
     /** @param writing gives its rows the origins from {@link #originOf} */
     public Edit adding(Function<FileStore, Optional<Manifest>> writing) {
-        return write(DeadSet.NONE, writing, 0, new Graves(0));
+        return write(DeadSet.NONE, writing, 0, Graves.of(table.schema()));
     }
 
     private Edit write(DeadSet killed, Function<FileStore, Optional<Manifest>> writing, long readAt, Graves graves) {
@@ -115,7 +113,7 @@ public final class StagedEdit {
                 false,
                 null);
         Edit edit = level.has(FormatLevel.LEVEL_14) ? unnamed.by(author) : unnamed;
-        return graves.size() == 0 ? edit : withGraves(edit, store.deadFiles(), table, graves);
+        return withGraves(edit, level.has(FormatLevel.LEVEL_14) ? graves : graves.ofFirstFormat());
     }
 
     static Optional<BatchReader> readerOf(List<Batch> batches) {
@@ -123,13 +121,16 @@ public final class StagedEdit {
     }
 
     /** A file that is full replaces all the others, which forgets the oldest graves. */
-    private static Edit withGraves(Edit edit, DeadFiles store, Table table, Graves graves) {
-        List<DeadFile> absorbed = absorbedBy(graves.size(), table.edits().ofGraves(), store::countGraves);
-        Graves all = new Graves(table.schema().orderColumns().size());
-        absorbed.forEach(file -> store.readGraves(file).forEach(all::add));
-        graves.forEach(all::add);
-        all.keepNewest(requireNonNull(table.schema().upsert()).rememberDeletes());
-        return edit.withGraves(store.writeGraves(edit.token(), all), absorbed);
+    private Edit withGraves(Edit edit, Graves graves) {
+        if (graves.size() == 0) {
+            return edit;
+        }
+        GraveFiles files = GraveFiles.of(stores, table);
+        List<DeadFile> absorbed = absorbedBy(graves.size(), files.inForce(), files.store()::countGraves);
+        Graves all = absorbed.isEmpty() ? graves : files.before(graves, absorbed);
+        all.keepNewest();
+        Optional<List<Integer>> orderBy = Optional.of(files.orderBy()).filter(ids -> level.has(FormatLevel.LEVEL_14));
+        return edit.withGraves(files.store().writeGraves(token, all, orderBy), absorbed);
     }
 
     private static List<DeadFile> unscreenedAbsorbedBy(long origins, List<DeadFile> listed) {

@@ -1,152 +1,313 @@
 package io.fedcat.workers.keyed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.schema.Upsert;
-import io.fedcat.model.table.Edits;
-import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.Mark;
+import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BatchReader;
-import io.fedcat.stores.row.BytesColumn;
-import io.fedcat.stores.row.NestedColumn;
+import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.RowReader;
-import io.fedcat.stores.row.Values;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * PostgreSQL leaves a long value out of an update that does not change it, and Debezium sends a placeholder. Such a record is published
- * dead, and the edit adds its row with that value from the key's last one.
+ * Unless a table has a full replica identity, PostgreSQL leaves a long value out of an update that does not change it. Debezium then sends a
+ * placeholder, or for some arrays a null. A record with a placeholder is published dead, and the edit adds its row with that value from the row
+ * before it. Only the rows that a round leaves alive are completed.
  */
 final class Completions {
-    private static final String PLACEHOLDER = "__debezium_unavailable_value";
+    private static final String ADVICE =
+            ". Run ALTER TABLE ... REPLICA IDENTITY FULL on the source, and update the row there, so that it is sent whole";
+    private static final String NO_BASE =
+            "expected the row before this change, for a long value that PostgreSQL left out; found that the table lacks it"
+                    + ADVICE;
+    private static final String PERHAPS_LEFT_OUT =
+            "expected to tell whether a long array became null or was left out; found a null, which Debezium sends for both"
+                    + ADVICE;
 
-    /** As a text or bytes, and in the JSON of an array of texts, of bytes, of numbers or of UUIDs, and of an hstore. */
-    private static final List<byte[]> PLACEHOLDERS = Stream.of(
-                    PLACEHOLDER,
-                    "[\"%s\"]".formatted(PLACEHOLDER),
-                    "[\"%s\"]".formatted(Base64.getEncoder().encodeToString(PLACEHOLDER.getBytes(UTF_8))),
-                    Arrays.toString(PLACEHOLDER.getBytes(UTF_8)).replace(" ", ""),
-                    "[\"%s\"]".formatted(UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8))),
-                    "{\"%1$s\":\"%1$s\"}".formatted(PLACEHOLDER))
-            .map(text -> text.getBytes(UTF_8))
-            .toList();
+    /** PostgreSQL stores a row's longest values apart until the rest take 2 kB. An element counts half as much here as it may take there. */
+    private static final long LEAST_LONG_ROW = 1000;
 
-    /** @param base the row that has the values of the missing columns */
+    /** A value that is up to so many times longer than an array may be the shorter of the two there. */
+    private static final int SLACK = 4;
+
+    /**
+     * @param nulls the arrays that may have been left out
+     * @param base the row before it, or null if that is unknown
+     * @param isRenamed whether the row before it had another key, whose delete has its order
+     */
     private record Partial(
+            Key key,
+            Version record,
             List<@Nullable Object> values,
-            BitSet missing,
-            @Nullable Origin base) {}
+            BitSet leftOut,
+            BitSet nulls,
+            @Nullable Origin base,
+            boolean isRenamed) {}
 
-    private final Table table;
-    private final boolean isDebezium;
-    private final Origin first;
-    private final List<Partial> partials = new ArrayList<>();
+    /** A live row, with what the partial rows before it have given it. The rest of its open columns are its root's. */
+    private record Traced(Partial own, List<@Nullable Object> values, BitSet open, BitSet nulls, List<Partial> chain) {}
 
-    Completions(Table table, Origin first) {
-        this.table = table;
-        this.isDebezium = table.schema().recordFormat() == Upsert.Format.DEBEZIUM;
-        this.first = first;
+    private final ChangeRound round;
+    private final KeyStates states;
+    private final int[] arrayPlaces;
+    private final Map<Origin, Partial> partials = new LinkedHashMap<>();
+    private final Map<Order, Origin> deleted = new TreeMap<>();
+    private final Map<Origin, Traced> byRoot = new HashMap<>();
+    private final List<Traced> whole = new ArrayList<>();
+    private final List<Partial> written = new ArrayList<>();
+
+    Completions(ChangeRound round, KeyStates states) {
+        List<Column> columns = round.table().schema().columns();
+        this.round = round;
+        this.states = states;
+        this.arrayPlaces = IntStream.range(0, columns.size())
+                .filter(place -> columns.get(place).type() instanceof NestedType.ListOf)
+                .toArray();
     }
 
-    int size() {
-        return partials.size();
+    /** For a record that becomes its key's row, in place of this one. */
+    void put(Key key, Version record, Batch decoded, Batch normalized, int row, @Nullable Version before) {
+        BitSet leftOut = round.format().leftOut(decoded, row);
+        BitSet nulls = new BitSet();
+        for (int place : arrayPlaces) {
+            nulls.set(
+                    place,
+                    decoded.column(place).isNull(row)
+                            && !leftOut.get(place)
+                            && round.format().mayLackValues(decoded, row));
+        }
+        if (!leftOut.isEmpty() || !nulls.isEmpty()) {
+            boolean isRenamed = round.format().op(decoded, row) == ChangeOp.CREATE
+                    && (before == null || !before.order().tiesWith(record.order()));
+            partials.put(
+                    record.origin(),
+                    new Partial(
+                            key,
+                            record,
+                            normalized.row(row).values(),
+                            leftOut,
+                            nulls,
+                            ifLatest(key, before),
+                            isRenamed));
+        }
     }
 
-    long withoutBase() {
-        return partials.stream()
-                .filter(partial -> partial.base == null && !partial.missing.isEmpty())
-                .count();
+    /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
+    void delete(Key key, Order order, @Nullable Version before) {
+        Origin base = round.format().isByLsn() && before != null && order.isAbove(before.order())
+                ? ifLatest(key, before)
+                : null;
+        if (base != null) {
+            deleted.put(order, base);
+        }
     }
 
-    /** Gives the origin that the completed row will have, or null if the record lacks nothing. */
-    @Nullable
-    Origin addIfPartial(Batch batch, int row, @Nullable Origin base) {
-        BitSet missing = null;
-        for (int column = 0; isDebezium && column < batch.columns().size(); column++) {
-            if (isPlaceholder(batch.column(column), row)) {
-                missing = missing == null ? new BitSet() : missing;
-                missing.set(column);
+    /** Call it once, after all records. It gives those whose values cannot be known, with the reasons. */
+    Map<Origin, String> trace() {
+        Map<Origin, String> unknowable = new LinkedHashMap<>();
+        for (Partial partial : partials.values()) {
+            Version live = states.row(partial.key);
+            if (live != null && live.origin().equals(partial.record.origin())) {
+                trace(partial, unknowable);
             }
         }
-        if (missing == null) {
-            return null;
-        }
-        partials.add(new Partial(new ArrayList<>(batch.row(row).values()), missing, base));
-        return originOf(partials.size() - 1);
-    }
-
-    /** @param withRecords the table as if the new records were published, since a base may be among them */
-    Optional<BatchReader> rows(Stores stores, Table withRecords) {
-        if (partials.isEmpty()) {
-            return Optional.empty();
-        }
-        DeadSet.Builder stored = new DeadSet.Builder();
-        partials.stream()
-                .flatMap(partial -> Stream.ofNullable(partial.base))
-                .filter(base -> !base.source().equals(Edits.SOURCE) || base.position() < first.position())
-                .forEach(stored::add);
-        Map<Origin, List<@Nullable Object>> bases = new ConcurrentHashMap<>();
-        new LiveRows(stores, TableScan.of(withRecords)).forThose(stored.build(), batch -> {
+        ChangeRound.drain(roots(traced -> traced.open.intersects(traced.nulls)), batch -> {
             for (int row = 0; row < batch.size(); row++) {
-                bases.put(batch.origin(row), batch.row(row).values());
+                Traced traced = requireNonNull(byRoot.get(batch.origin(row)));
+                judgeNulls(traced, traced.open, batch.row(row).values(), unknowable);
             }
         });
-
-        for (int i = 0; i < partials.size(); i++) {
-            Partial partial = partials.get(i);
-            List<@Nullable Object> base = partial.base == null ? null : bases.get(partial.base);
-            if (base == null && partial.base != null) {
-                throw new MissingDataException(
-                        "expected the row of %s, whose values an update keeps; found none".formatted(partial.base));
-            }
-            partial.missing.stream()
-                    .forEach(column -> partial.values.set(column, base == null ? null : base.get(column)));
-            bases.put(originOf(i), partial.values);
-        }
-        Iterator<Partial> each = partials.iterator();
-        RowReader completed = () -> each.hasNext() ? new Row(Origin.UNKNOWN, 0, each.next().values) : null;
-        return Optional.of(
-                BatchReader.of(Projection.all(table, table.editStore().orElseThrow()), completed));
+        return unknowable;
     }
 
-    private Origin originOf(int partial) {
-        return first.plus(partial);
-    }
-
-    private static boolean isPlaceholder(BatchColumn column, int row) {
-        if (column instanceof NestedColumn nested
-                && (nested.entries(row) == 1 || nested.entries(row) == PLACEHOLDER.length())) {
-            byte[] json = Values.text(requireNonNull(nested.get(row))).getBytes(UTF_8);
-            return PLACEHOLDERS.stream().anyMatch(one -> Arrays.equals(one, json));
+    /** The completed rows. It holds one batch of the rows before them at a time. */
+    Optional<BatchReader> rows() {
+        Predicate<Traced> needsItsRoot = traced -> !traced.own.leftOut.isEmpty();
+        List<Traced> ready = whole.stream().filter(needsItsRoot).toList();
+        long count =
+                ready.size() + byRoot.values().stream().filter(needsItsRoot).count();
+        if (count == 0) {
+            return Optional.empty();
         }
-        if (column instanceof BytesColumn bytes && bytes.length(row) >= PLACEHOLDER.length()) {
-            for (byte[] one : PLACEHOLDERS) {
-                if (Arrays.equals(
-                        one, 0, one.length, bytes.data(), bytes.offset(row), bytes.offset(row) + bytes.length(row))) {
-                    return true;
+        Iterator<Traced> first = ready.iterator();
+        RowReader roots = roots(needsItsRoot).rows();
+        RowReader completed = new RowReader() {
+            @Override
+            public @Nullable Row next() {
+                if (first.hasNext()) {
+                    return complete(first.next(), List.of());
                 }
+                Row root = roots.next();
+                if (root == null && written.size() < count) {
+                    throw new MissingDataException(
+                            "expected the rows before %s updates, whose long values they keep; found only %s"
+                                    .formatted(count, written.size()));
+                }
+                return root == null ? null : complete(requireNonNull(byRoot.get(root.origin())), root.values());
             }
+
+            @Override
+            public void close() {
+                roots.close();
+            }
+        };
+        return Optional.of(BatchReader.of(
+                Projection.all(round.table(), round.table().editStore().orElseThrow()), completed));
+    }
+
+    /** The records that {@link #rows} stand for. */
+    Stream<Origin> replaced() {
+        return Stream.concat(whole.stream(), byRoot.values().stream())
+                .filter(traced -> !traced.own.leftOut.isEmpty())
+                .map(traced -> traced.own.record.origin());
+    }
+
+    /** Once the {@link #rows} have been written, makes them their keys' rows. */
+    void settle(LongFunction<Origin> originOfRow) {
+        for (int i = 0; i < written.size(); i++) {
+            Partial partial = written.get(i);
+            states.replace(partial.key, null, new Version(originOfRow.apply(i), partial.record.order()));
         }
-        return false;
+    }
+
+    private Row complete(Traced traced, List<@Nullable Object> root) {
+        List<@Nullable Object> values = new ArrayList<>(traced.values);
+        traced.open.stream()
+                .filter(column -> !traced.nulls.get(column))
+                .forEach(column -> values.set(column, root.get(column)));
+        written.add(traced.own);
+        return new Row(Origin.UNKNOWN, 0, values);
+    }
+
+    private void trace(Partial own, Map<Origin, String> unknowable) {
+        Traced traced = new Traced(
+                own,
+                new ArrayList<>(own.values),
+                openIn(own),
+                (BitSet) own.nulls.clone(),
+                new ArrayList<>(List.of(own)));
+        Origin base = baseOf(own);
+        for (Partial earlier = partials.get(base);
+                earlier != null && !traced.open.isEmpty();
+                earlier = partials.get(base)) {
+            BitSet given = (BitSet) traced.open.clone();
+            given.andNot(openIn(earlier));
+            judgeNulls(traced, given, earlier.values, unknowable);
+            traced.open.andNot(given);
+            given.andNot(traced.nulls);
+            for (int column : given.stream().toArray()) {
+                traced.values.set(column, earlier.values.get(column));
+            }
+            earlier.nulls.stream().filter(traced.open::get).forEach(traced.nulls::set);
+            traced.chain.add(earlier);
+            base = baseOf(earlier);
+        }
+        if (base == null
+                && (traced.chain.get(traced.chain.size() - 1).isRenamed
+                        || states.markOf(Mark.MISSED.of(own.key)).isEmpty())) {
+            // If the key had no row, nothing suggests that a null stands for a value.
+            traced.open.andNot(traced.nulls);
+        }
+        if (traced.open.isEmpty()) {
+            whole.add(traced);
+        } else if (base == null || byRoot.putIfAbsent(base, traced) != null) {
+            traced.chain.forEach(partial -> unknowable.put(partial.record.origin(), NO_BASE));
+        }
+    }
+
+    /** @param columns those of a traced row for which an earlier one has the last known values */
+    private static void judgeNulls(
+            Traced traced, BitSet columns, List<@Nullable Object> earlier, Map<Origin, String> unknowable) {
+        columns.stream()
+                .filter(column -> traced.nulls.get(column) && mayLieApart(column, earlier))
+                .forEach(column -> traced.chain.stream()
+                        .filter(partial -> partial.nulls.get(column))
+                        .forEach(partial -> unknowable.put(partial.record.origin(), PERHAPS_LEFT_OUT)));
+    }
+
+    private static boolean mayLieApart(int column, List<@Nullable Object> row) {
+        long[] lengths = IntStream.range(0, row.size())
+                .mapToLong(place -> RowLength.of(row.subList(place, place + 1)))
+                .toArray();
+        return lengths[column] > 0
+                && LongStream.of(lengths)
+                                .filter(length -> length <= SLACK * lengths[column])
+                                .sum()
+                        >= LEAST_LONG_ROW;
+    }
+
+    private static BitSet openIn(Partial partial) {
+        BitSet open = (BitSet) partial.leftOut.clone();
+        open.or(partial.nulls);
+        return open;
+    }
+
+    private @Nullable Origin baseOf(Partial partial) {
+        return partial.isRenamed ? deleted.get(partial.record.order()) : partial.base;
+    }
+
+    /** It is null if a later row of the key was set aside. */
+    private @Nullable Origin ifLatest(Key key, @Nullable Version row) {
+        return row != null
+                        && states.markOf(Mark.MISSED.of(key))
+                                .map(row.order()::isAbove)
+                                .orElse(true)
+                ? row.origin()
+                : null;
+    }
+
+    /** The roots of some rows, which are the table's or among the new records. */
+    private BatchReader roots(Predicate<Traced> of) {
+        DeadSet.Builder published = new DeadSet.Builder();
+        DeadSet.Builder unpublished = new DeadSet.Builder();
+        Source log = round.log();
+        byRoot.forEach((root, traced) -> {
+            if (of.test(traced)) {
+                boolean isNew = root.source().equals(log.name())
+                        && root.position() >= log.lanes().end().get(root.lane());
+                (isNew ? unpublished : published).add(root);
+            }
+        });
+        DeadSet fresh = unpublished.build();
+        List<LaneRange> ranges = round.ranges().stream()
+                .filter(range -> fresh.countIn(log.name(), range) > 0)
+                .toList();
+        return BatchReader.concat(
+                List.<Supplier<BatchReader>>of(
+                        () -> BatchReader.concat(ranges, round.records())
+                                .map(batch -> round.format()
+                                        .normalized(batch)
+                                        .filter(row -> fresh.contains(batch.origin(row)))),
+                        () -> new LiveRows(round.stores(), TableScan.of(round.table())).those(published.build())),
+                Supplier::get);
     }
 }

@@ -10,19 +10,21 @@ import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,23 +35,26 @@ public final class KeyChanges {
     private final Graves graves;
 
     /** The keys of its new rows, but for those of the rows that it kills. */
-    private final Set<Key> gained = ConcurrentHashMap.newKeySet();
+    private final Map<Key, Order> gained = new ConcurrentHashMap<>();
 
     /** @throws io.fedcat.model.error.CatalogException if a key would have two rows in the cut that the statement read */
     public KeyChanges(Stores stores, RowChanges changes) {
         Table table = changes.read();
         this.stores = stores;
         this.changes = changes;
-        this.graves = new Graves(table.schema().orderColumns().size());
+        this.graves = Graves.of(table.schema());
         Upsert upsert = table.schema().upsert();
         if (upsert == null || (changes.added().isEmpty() && upsert.orderBy().isEmpty())) {
             return;
         }
-        changes.added().forEach(batch -> requireEach(batch, table.schema().columns(), gained::add));
+        changes.added()
+                .forEach(batch ->
+                        requireEach(batch, table.schema().columns(), (key, order) -> gained.put(key, order) == null));
         LiveRows live = LiveRows.keysOf(stores, table);
         live.forThose(changes.killed(), live.eachKey((key, version) -> {
-            if (!gained.remove(key)) {
-                bury(key, version.order(), upsert.rememberDeletes());
+            Grave grave = Precedence.graveOf(version.order(), gained.remove(key));
+            if (grave != null && !upsert.orderBy().isEmpty()) {
+                bury(key, grave);
             }
         }));
         if (!gained.isEmpty()) {
@@ -71,22 +76,19 @@ public final class KeyChanges {
         }
     }
 
-    private synchronized void bury(Key key, Order order, int remembered) {
-        graves.add(key, order);
-        if (graves.size() > 2 * remembered) {
-            graves.keepNewest(remembered);
-        }
+    private synchronized void bury(Key key, Grave grave) {
+        graves.add(key, grave);
     }
 
     private void requireNoneGained(Batch live) {
-        requireEach(live, KeyReader.columnsOf(changes.read().schema()), key -> !gained.contains(key));
+        requireEach(live, KeyReader.columnsOf(changes.read().schema()), (key, order) -> !gained.containsKey(key));
     }
 
-    private void requireEach(Batch batch, List<Column> columns, Predicate<Key> isFree) {
+    private void requireEach(Batch batch, List<Column> columns, BiPredicate<Key, Order> isFree) {
         Schema schema = changes.read().schema();
         KeyReader keys = new KeyReader(schema, columns);
         IntStream.range(0, batch.size())
-                .filter(row -> !isFree.test(keys.key(batch, row)))
+                .filter(row -> !isFree.test(keys.key(batch, row), keys.order(batch, row)))
                 .findFirst()
                 .ifPresent(row -> {
                     throw ErrorCode.MALFORMED.exception(

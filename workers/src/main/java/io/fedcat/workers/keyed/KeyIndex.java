@@ -9,18 +9,21 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.key.Grave;
+import io.fedcat.stores.key.GraveFiles;
+import io.fedcat.stores.key.GraveMap;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMap;
 import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.stores.key.KeyReader;
-import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +41,7 @@ public final class KeyIndex implements AutoCloseable {
     private final Set<String> graveFiles = new HashSet<>();
 
     private KeyMap rows = new KeyMap(0);
-    private KeyMap graves = new KeyMap(0);
+    private GraveMap graves = new GraveMap(new KeyMap(0));
     private DeadSet dead = DeadSet.NONE;
 
     /** The cut all of whose live rows it has. */
@@ -70,7 +73,7 @@ public final class KeyIndex implements AutoCloseable {
         seen = null;
         dead = DeadSet.NONE;
         rows = new KeyMap(0);
-        graves = new KeyMap(0);
+        graves = new GraveMap(new KeyMap(0));
         share.close();
         share = memory.reserve(0);
     }
@@ -117,16 +120,16 @@ public final class KeyIndex implements AutoCloseable {
     private void takeIn(Resolution saved, Edit edit) {
         seen = null;
         rows.putRowsOf(saved.rows());
-        saved.graves().forEach(this::bury);
+        saved.graves().forEach(graves::bury);
         if (edit.graves() != null) {
             graveFiles.add(edit.graves());
         }
-        seen = saved.tableAfter();
+        seen = saved.tableAfter(edit);
     }
 
     void prefetch(List<Key> keys) {
         rows.prefetch(keys);
-        graves.prefetch(keys);
+        graves.versions().prefetch(keys);
     }
 
     DeadSet dead() {
@@ -140,33 +143,40 @@ public final class KeyIndex implements AutoCloseable {
     }
 
     @Nullable
-    Version grave(Key key) {
+    Grave grave(Key key) {
         return graves.get(key);
     }
 
+    /** Some of them may be dead. */
+    void forEachRow(BiConsumer<Key, Version> action) {
+        rows.forEach(action);
+    }
+
     private void followGraves(Table table) {
-        List<DeadFile> listed = table.edits().ofGraves();
-        DeadFiles store = stores.files(table, table.editStore().orElseThrow()).deadFiles();
-        if (graves.size() > 2 * listed.stream().mapToLong(store::countGraves).sum()) {
+        GraveFiles files = GraveFiles.of(stores, table);
+        List<DeadFile> listed = files.inForce();
+        if (graves.versions().size()
+                > 2 * listed.stream().mapToLong(files.store()::countGraves).sum()) {
             forgetGraves(table);
         }
-        for (DeadFile file : listed) {
-            if (!graveFiles.contains(file.path())) {
-                store.readGraves(file).forEach(this::bury);
+        try {
+            for (DeadFile file : listed) {
+                if (!graveFiles.contains(file.path())) {
+                    files.read(file, graves::bury);
+                }
             }
+        } catch (StoreException e) {
+            forgetGraves(table);
+            throw e;
         }
         graveFiles.clear();
         listed.forEach(file -> graveFiles.add(file.path()));
     }
 
     private void forgetGraves(Table table) {
-        share.add(-graves.bytes());
-        graves = new KeyMap(table.schema().orderColumns().size(), share, origin -> false);
+        share.add(-graves.versions().bytes());
+        graves = new GraveMap(new KeyMap(table.schema().orderColumns().size(), share, origin -> false));
         graveFiles.clear();
-    }
-
-    private void bury(Key key, Order order) {
-        graves.merge(key, Version.deleted(order), Version::orLater);
     }
 
     /** Whether the later cut has only added origins and deaths. A restore issues origins again, and a salvage or a detach takes rows away. */

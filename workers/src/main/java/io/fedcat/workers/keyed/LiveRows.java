@@ -70,26 +70,27 @@ record LiveRows(Stores stores, TableScan scan) {
     }
 
     void forThose(Issued issued, Consumer<Batch> action) {
-        DeadSet origins = issued.origins();
-        DeadSet wanted =
-                origins.isEmpty() ? origins : origins.minus(stores.deadRows().of(scan.table()));
-        if (wanted.isEmpty()) {
-            return;
-        }
-        List<Split> likely = splits().stream()
-                .filter(split -> mayHave(split, wanted))
-                .sorted(Comparator.comparingLong(split -> split instanceof Split.OfFile file
-                        ? -Snapshot.tokenIn(file.file().path())
-                        : Long.MIN_VALUE))
-                .toList();
+        DeadSet wanted = liveAmong(issued.origins());
+        List<Split> likely = newestFirst(wanted);
         AtomicLong missing = new AtomicLong(wanted.size() - issued.unused());
         for (int from = 0; from < likely.size() && missing.get() > 0; from = 2 * from + 1) {
-            readAll(likely.subList(from, Math.min(likely.size(), 2 * from + 1)), batch -> {
-                Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));
-                missing.addAndGet(-found.size());
-                action.accept(found);
-            });
+            readAll(
+                    likely.subList(from, Math.min(likely.size(), 2 * from + 1)),
+                    batch -> action.accept(among(wanted, batch, missing)));
         }
+    }
+
+    /** As {@link #forThose}, on the caller's thread and one batch at a time. */
+    BatchReader those(DeadSet origins) {
+        DeadSet wanted = liveAmong(origins);
+        AtomicLong missing = new AtomicLong(wanted.size());
+        return BatchReader.concat(
+                        newestFirst(wanted),
+                        split -> missing.get() == 0 ? BatchReader.empty() : scan.batches(stores, split))
+                .map(batch -> {
+                    Activity.ofThisThread().step();
+                    return among(wanted, batch, missing);
+                });
     }
 
     /** An action for batches that have the key and the order. */
@@ -100,6 +101,28 @@ record LiveRows(Stores stores, TableScan scan) {
                 action.accept(keys.key(batch, row), keys.version(batch, row));
             }
         };
+    }
+
+    private static Batch among(DeadSet wanted, Batch batch, AtomicLong missing) {
+        Batch found = batch.filter(row -> wanted.contains(batch.origin(row)));
+        missing.addAndGet(-found.size());
+        return found;
+    }
+
+    private DeadSet liveAmong(DeadSet origins) {
+        return origins.isEmpty() ? origins : origins.minus(stores.deadRows().of(scan.table()));
+    }
+
+    /** The splits that may have some of these. */
+    private List<Split> newestFirst(DeadSet wanted) {
+        return wanted.isEmpty()
+                ? List.of()
+                : splits().stream()
+                        .filter(split -> mayHave(split, wanted))
+                        .sorted(Comparator.comparingLong(split -> split instanceof Split.OfFile file
+                                ? -Snapshot.tokenIn(file.file().path())
+                                : Long.MIN_VALUE))
+                        .toList();
     }
 
     private List<Split> splits() {

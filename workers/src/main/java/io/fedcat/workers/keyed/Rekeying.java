@@ -1,36 +1,54 @@
 package io.fedcat.workers.keyed;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Edit;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Makes a table keyed, or changes how it is. The table publishes nothing and takes no statement while its keys are read. */
 public final class Rekeying {
+    private static final Set<String> OF_THE_ENVELOPE =
+            Set.of("before", "after", "source", "op", "ts_ms", "ts_us", "ts_ns", "transaction");
+
+    /** What it may give up. */
+    public enum Loss {
+        /** The rows that are not their key's latest. */
+        DUPLICATES,
+        /** All remembered deletes. */
+        DELETES
+    }
+
     private Rekeying() {}
 
     /**
-     * @param mayDrop whether the rows that are not their key's latest may die
-     * @return how many those are. Nothing has changed if they may not be dropped.
+     * @return how many rows are not their key's latest. Nothing has changed if they may not be dropped.
      * @throws CatalogException if the catalog refuses it
      */
-    public static long apply(WorkerContext context, UpsertSpec upsert, boolean mayDrop) {
+    public static long apply(WorkerContext context, UpsertSpec upsert, Set<Loss> accepted) {
         TableClient catalog = new TableClient(context);
         catalog.level().require(FormatLevel.LEVEL_12, "a keyed table");
         Table first = keyed(catalog.table(), upsert);
@@ -43,21 +61,25 @@ public final class Rekeying {
             StagedEdit staged = turn.begin();
             Table table = staged.table();
             Table keyed = keyed(table, upsert);
-            DeadSet losers = Duplicates.of(context.stores(), keyed);
-            if (!losers.isEmpty() && !mayDrop) {
+            List<DeadFile> forgotten = accepted.contains(Loss.DELETES)
+                    ? table.edits().ofGraves()
+                    : requireSameOrder(GraveFiles.of(context.stores(), keyed), table);
+            DeadSet losers = Duplicates.of(context.stores(), keyed, !table.keyed());
+            if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
                 return losers.size();
             }
-            Edit edit = staged.killing(losers);
-            boolean keepsOrder =
-                    table.schema().orderColumns().equals(keyed.schema().orderColumns());
+            List<SchemaEdit> remaps = log.map(name -> toNewFormat(
+                            table, table.source(name), keyed.schema().recordFormat()))
+                    .orElse(List.of());
+            if (!remaps.isEmpty()) {
+                // A commit takes only one change of the definition. No record is published between the two.
+                catalog.save(List.of(new Alter(table.name(), table.schema().id(), remaps)));
+                staged = turn.begin();
+            }
+            Edit edit = staged.killing(losers).withGraves(null, forgotten);
             LaneVector end = log.map(name -> table.source(name).lanes().end()).orElse(LaneVector.EMPTY);
             turn.commit(
-                            List.of(
-                                    keepsOrder
-                                            ? edit
-                                            : edit.withGraves(
-                                                    null, table.edits().ofGraves()),
-                                    new SetUpsert(table.name(), table.schema().id(), upsert, end)),
+                            List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),
                             losers.size(),
                             "keyed the table")
                     .ifPresent(refusal -> {
@@ -67,6 +89,47 @@ public final class Rekeying {
         } finally {
             publishing.ifPresent(Turn::close);
         }
+    }
+
+    /** A table without an order keeps its graves for when it has theirs again. It gives the files of no order, which hold no delete. */
+    private static List<DeadFile> requireSameOrder(GraveFiles files, Table before) {
+        if (files.orderBy().isEmpty()
+                || before.schema().orderColumns().equals(files.table().schema().orderColumns())) {
+            return List.of();
+        }
+        List<DeadFile> others = before.edits().ofGraves().stream()
+                .filter(file -> !files.store().orderOfGraves(file).equals(Optional.of(files.orderBy())))
+                .toList();
+        if (others.stream().anyMatch(file -> !files.store().orderOfGraves(file).equals(Optional.of(List.of())))) {
+            throw ErrorCode.BAD_SCHEMA.exception(
+                    "expected the order by which %s remembers its deletes; found that this may be another. Nothing was changed."
+                            + " To go on, add --forget-deletes. A replay can then bring their rows back",
+                    before.name());
+        }
+        return others;
+    }
+
+    /** Moves the columns that lie where one format has them by default to where the other has them. */
+    private static List<SchemaEdit> toNewFormat(Table table, Source log, Upsert.Format format) {
+        List<SchemaEdit> remaps = new ArrayList<>();
+        // The catalog refuses a new format for a log that shows rows.
+        if (format == table.schema().recordFormat()
+                || !log.lanes().start().equals(log.lanes().end())) {
+            return remaps;
+        }
+        String after = Upsert.Format.DEBEZIUM.pathOf("");
+        for (int i = 0; i < log.mapping().size(); i++) {
+            String column = table.schema().columns().get(i).name();
+            String field = log.mapping().get(i).name();
+            if (format == Upsert.Format.PLAIN && field.startsWith(after)) {
+                remaps.add(new SchemaEdit.Remap(column, log.name(), field.substring(after.length())));
+            } else if (format == Upsert.Format.DEBEZIUM
+                    && field.matches("\\w+")
+                    && (field.equals(column) || !OF_THE_ENVELOPE.contains(field))) {
+                remaps.add(new SchemaEdit.Remap(column, log.name(), format.pathOf(field)));
+            }
+        }
+        return remaps;
     }
 
     private static Table keyed(Table table, UpsertSpec upsert) {

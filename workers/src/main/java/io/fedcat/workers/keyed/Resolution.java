@@ -1,32 +1,36 @@
 package io.fedcat.workers.keyed;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMap;
 import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.turn.Activity;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,71 +38,79 @@ import org.jspecify.annotations.Nullable;
  * position that holds no winning row. One thread may use it.
  */
 public final class Resolution {
-    private final StagedEdit staged;
-    private final Table table;
-    private final Source log;
-    private final KeyIndex index;
-    private final ChangeRecords format;
-    private final KeyReader keys;
-    private final Completions completions;
+    private static final String PERHAPS_A_REPLAY =
+            "expected an order above all that its key has had; found a null, a delete's or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
+    private static final String PERHAPS_THE_OTHER_ROW =
+            "expected a delete to tell which of two rows of its key it means; found that it may mean the later, which the table keeps. Compare the row with the source's";
+    private static final String NAMES_NO_KEY =
+            "expected the key of a tombstone to have a field for the key column, or to be a row's key as text; found neither";
 
-    private final List<LaneRange> published = new ArrayList<>();
-    private final DeadSet.Builder killed = new DeadSet.Builder();
-    private final KeyMap rows;
-    private final KeyMap gravesByKey;
-    private final Graves graves;
+    /** The key and the order of a row that did not fit. */
+    private record Misfit(Key key, Version record) {}
+
+    private final ChangeRound round;
+    private final ChangeRecords format;
+    private final KeyIndex index;
+    private final KeyReader keys;
+    private final boolean isOrdered;
+    private final KeyStates states;
+    private final Arrivals arrivals;
+    private final Truncations truncations;
+    private final DoubledKeys doubled;
+    private final Completions completions;
+    private final Repeats repeats;
+
+    /** The records that count as if they did not fit, with the reasons. */
+    private final Map<Origin, String> refused;
+
+    /** Those that are set aside in any log, since an ordinary replay must not stop it. */
+    private final Map<Origin, String> inDoubt = new HashMap<>();
 
     private long outdated;
 
-    /**
-     * @param index is brought to the edit's cut, and then only read
-     */
-    public Resolution(StagedEdit edit, Source log, ChangeRecords format, KeyIndex index) {
-        this.staged = edit.by(Author.RECORD);
-        this.table = edit.table();
-        int orderColumns = table.schema().orderColumns().size();
-        this.log = log;
+    private Resolution(ChangeRound round, KeyIndex index, Map<Origin, String> refused) {
+        Schema schema = round.table().schema();
+        this.round = round;
+        this.format = round.format();
         this.index = index;
-        this.format = format;
-        this.keys = new KeyReader(table.schema(), table.schema().columns());
-        this.completions = new Completions(table, staged.originOf(0));
-        this.rows = new KeyMap(orderColumns);
-        this.gravesByKey = new KeyMap(orderColumns);
-        this.graves = new Graves(orderColumns);
-        index.follow(table);
+        this.refused = refused;
+        this.keys = new KeyReader(schema, schema.columns());
+        this.isOrdered = !schema.orderColumns().isEmpty();
+        this.states = new KeyStates(schema, index);
+        this.arrivals = new Arrivals(schema, round.log().name());
+        this.truncations = new Truncations(round.log(), states);
+        this.doubled = new DoubledKeys(states);
+        this.completions = new Completions(round, states);
+        this.repeats = new Repeats(index, states);
     }
 
-    /** @param records all those of the range that are to count, as {@link ChangeRecords#decoded} reads them. It closes them. */
-    public void add(LaneRange range, BatchReader records) {
-        // A log that was attached again brings its deaths along.
-        boolean hasDead = index.dead().countIn(log.name(), range) > 0;
-        long next = range.from();
-        try (records) {
-            for (Batch decoded = records.next(); decoded != null; decoded = records.next()) {
-                Batch batch = format.normalized(decoded);
-                int[] counting = new int[batch.size()];
-                List<Key> ofCounting = new ArrayList<>(batch.size());
-                for (int row = 0; row < batch.size(); row++) {
-                    if (format.op(decoded, row) != ChangeRecords.Op.MESSAGE
-                            && !(hasDead && index.dead().contains(batch.origin(row)))) {
-                        counting[ofCounting.size()] = row;
-                        ofCounting.add(keys.key(batch, row));
-                    }
-                }
-                index.prefetch(ofCounting);
-                rows.prefetch(ofCounting);
-                for (int i = 0; i < ofCounting.size(); i++) {
-                    int row = counting[i];
-                    if (apply(ofCounting.get(i), decoded, batch, row)) {
-                        killPositions(range.lane(), next, batch.position(row));
-                        next = batch.position(row) + 1;
-                    }
-                }
-                Activity.ofThisThread().step();
+    /**
+     * It adds to the round's refusals. It begins again whenever it learns of one that an earlier decision depends on.
+     *
+     * @param index is brought to the round's cut, and then only read
+     * @throws StoreException a {@link io.fedcat.stores.error.RecordFailure}, if a record stops its lane
+     */
+    public static Resolution of(ChangeRound round, KeyIndex index) {
+        index.follow(round.table());
+        boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
+        Map<Origin, String> refused = new HashMap<>();
+        while (true) {
+            DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
+            Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
+            Resolution resolution = new Resolution(round, index, refused);
+            round.ranges()
+                    .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
+            if (completes && round.refusals().misfits().size() > known.size()) {
+                continue;
+            }
+            resolution.repeats.undo(round);
+            Map<Origin, String> unknowable = resolution.completions.trace();
+            unknowable.forEach(resolution::refuse);
+            if (unknowable.isEmpty()) {
+                resolution.setAside();
+                return resolution;
             }
         }
-        killPositions(range.lane(), next, range.to());
-        published.add(range);
     }
 
     /**
@@ -106,9 +118,15 @@ public final class Resolution {
      *
      * @param setAside the new positions that another edit of that commit kills
      */
-    public Edit stage(Stores stores, DeadSet setAside) {
-        Optional<BatchReader> completed = completions.rows(stores, withRecords());
-        return staged.of(killed.build().minus(index.dead()).minus(setAside), completed, 0, graves);
+    public Edit stage(StagedEdit begun, DeadSet setAside) {
+        StagedEdit staged = begun.by(Author.RECORD);
+        completions
+                .replaced()
+                .forEach(record ->
+                        states.kill(record.source(), record.lane(), record.position(), record.position() + 1));
+        Edit edit = staged.of(states.killed().minus(setAside), completions.rows(), 0, states.graves());
+        completions.settle(staged::originOf);
+        return edit;
     }
 
     /** How many records were older than their key's row or grave, as in a replay. */
@@ -116,98 +134,201 @@ public final class Resolution {
         return outdated;
     }
 
-    /** How many records lacked a value that was unchanged, and had no row to take it from. */
-    public long incomplete() {
-        return completions.withoutBase();
-    }
-
     KeyMap rows() {
-        return rows;
+        return states.rows();
     }
 
     Graves graves() {
-        return graves;
+        return states.graves();
     }
 
     /** The table with the origins that it will have issued. */
-    Table tableAfter() {
+    Table tableAfter(Edit edit) {
+        Table table = round.table();
         Source home = table.editStore().orElseThrow();
-        Edits before = table.edits();
-        Edits after =
-                new Edits(before.count() + 1, before.resetAt(), before.written() + completions.size(), before.dead());
-        return withRecords().with(home.with(home.files().with(after)));
+        return table.with(round.log().with(LaneRange.appended(round.log().lanes(), round.ranges())))
+                .with(home.with(home.files().with(edit.appliedTo(table.edits()))));
+    }
+
+    private static Map<Integer, Queue<Misfit>> keysOf(ChangeRound round, DeadSet misfits) {
+        Map<Integer, Queue<Misfit>> byLane = new HashMap<>();
+        if (misfits.isEmpty()) {
+            return byLane;
+        }
+        Schema schema = round.table().schema();
+        ChangeRecords format = ChangeRecords.ofKeys(round.table(), round.log());
+        KeyReader keys = new KeyReader(schema, KeyReader.columnsOf(schema));
+        round.readAround(misfits::forEach, format.decoded().asking(Undecodable.PASS_OVER_MISFITS), decoded -> {
+            Batch rows = format.rowsOf(decoded.filter(row -> misfits.contains(decoded.origin(row))));
+            for (int row = 0; row < rows.size(); row++) {
+                byLane.computeIfAbsent(rows.originLane(row), lane -> new ArrayDeque<>())
+                        .add(new Misfit(keys.key(rows, row), keys.version(rows, row)));
+            }
+        });
+        return byLane;
+    }
+
+    private void add(LaneRange range, Queue<Misfit> misfits) {
+        String log = round.log().name();
+        // A log that was attached again brings its deaths along.
+        boolean hasDead = index.dead().countIn(log, range) > 0;
+        long next = range.from();
+        try (BatchReader records = round.records().apply(range)) {
+            for (Batch read = records.next(); read != null; read = records.next()) {
+                Batch decoded = hasDead ? index.dead().dropFrom(read) : read;
+                Batch batch = format.normalized(decoded);
+                List<Key> ofRows = IntStream.range(0, batch.size())
+                        .mapToObj(row -> format.op(decoded, row).hasKey() ? keys.key(batch, row) : Mark.TABLE)
+                        .toList();
+                states.prefetch(ofRows);
+                for (int row = 0; row < batch.size(); row++) {
+                    noteMissed(misfits, batch.position(row));
+                    if (apply(ofRows.get(row), decoded, batch, row)) {
+                        states.kill(log, range.lane(), next, batch.position(row));
+                        next = batch.position(row) + 1;
+                    }
+                }
+                Activity.ofThisThread().step();
+            }
+        }
+        noteMissed(misfits, range.to());
+        states.kill(log, range.lane(), next, range.to());
+    }
+
+    private void noteMissed(Queue<Misfit> misfits, long below) {
+        while (!misfits.isEmpty() && misfits.element().record.origin().position() < below) {
+            Misfit missed = misfits.remove();
+            states.mark(Mark.MISSED.of(missed.key), missed.record.order());
+        }
     }
 
     /** Returns whether the record itself is its key's row now. */
-    private boolean apply(Key key, Batch decoded, Batch batch, int row) {
-        ChangeRecords.Op op = format.op(decoded, row);
-        boolean deletes = op == ChangeRecords.Op.DELETE;
+    private boolean apply(Key named, Batch decoded, Batch batch, int row) {
+        ChangeOp op = format.op(decoded, row);
         Version record = keys.version(batch, row);
-        Version live = liveRow(key);
-        if (loses(key, record.order(), deletes, live)
-                && !(op == ChangeRecords.Op.CREATE
-                        && live == null
-                        && waitedForDelete(key, record.order(), format.committedAfter(decoded, row)))) {
-            outdated++;
+        if (op == ChangeOp.TRUNCATE) {
+            truncations.apply(record);
+        }
+        Key key = op == ChangeOp.DELETE
+                ? deletedKey(named, format.literalKey(decoded, row, keys), record.origin())
+                : named;
+        if (!op.hasKey() || refused.containsKey(record.origin())) {
+            if (op.givesRow()) {
+                states.mark(Mark.MISSED.of(key), record.order());
+            }
             return false;
         }
-        if (live != null) {
-            killed.add(live.origin());
+        Order transaction = format.isByLsn() ? format.committedAfter(decoded, row) : Order.NONE;
+        Precedence.Change change = new Precedence.Change(
+                op,
+                record.order(),
+                op == ChangeOp.READ ? keys.order(decoded, row) : transaction,
+                record.origin().lane());
+        Version live = states.row(key);
+        long sentAtMs = format.sentAtMs(decoded, row);
+        switch (judge(key, change, live, sentAtMs)) {
+            case OUTDATED -> outdated++;
+            case IN_DOUBT -> inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
+            case WINS -> {
+                arrivals.won(key, record, sentAtMs);
+                if (op == ChangeOp.DELETE) {
+                    delete(key, change, record, live);
+                    return false;
+                }
+                if (format.wrapsAKeyLikeJson(decoded, row)) {
+                    states.mark(Mark.WRAPPED.of(key), Order.NONE);
+                }
+                completions.put(key, record, decoded, batch, row, live);
+                repeats.put(key, record, batch, row, format.leftOut(decoded, row));
+                put(key, change, record, live);
+                return true;
+            }
         }
-        if (deletes) {
-            Version gone = Version.deleted(record.order());
-            rows.put(key, gone);
-            gravesByKey.merge(key, gone, Version::orLater);
-            graves.add(key, gone.order());
-            return false;
-        }
-        Origin completed = completions.addIfPartial(batch, row, live == null ? null : live.origin());
-        rows.put(key, completed == null ? record : new Version(completed, record.order()));
-        return completed == null;
+        return false;
     }
 
-    /** On a tie the later record wins, but a replay must not undo a statement's update. */
-    private boolean loses(Key key, Order order, boolean deletes, @Nullable Version live) {
-        if (!order.isKnown()) {
-            return false;
+    private Precedence.Verdict judge(Key key, Precedence.Change change, @Nullable Version live, long sentAtMs) {
+        Version later = arrivals.overtaking(key, change.lane(), sentAtMs);
+        if (truncations.outdate(change) || (later != null && goByArrival(change, later.order(), live))) {
+            return Precedence.Verdict.OUTDATED;
         }
-        // A replay may have brought a record without an order back, which the later ones must then replace and delete
-        // again.
-        boolean isBack = live != null && (deletes || !live.order().isKnown()) && !live.isOfAStatement();
-        if (!isBack && (isBuried(order, index.grave(key)) || isBuried(order, gravesByKey.get(key)))) {
-            return true;
+        return isOrdered
+                ? Precedence.of(live == null ? sinceItsDelete(key, change) : change, live, states.grave(key))
+                : Precedence.Verdict.WINS;
+    }
+
+    /** An insert of the delete's own transaction has not waited for it, however late that committed. */
+    private Precedence.Change sinceItsDelete(Key key, Precedence.Change change) {
+        boolean isNoLater = change.op() == ChangeOp.CREATE
+                && change.after().isAbove(change.order())
+                && !change.after()
+                        .isAbove(states.markOf(Mark.DELETED_AFTER.of(key)).orElse(Order.NONE));
+        return isNoLater ? new Precedence.Change(change.op(), change.order(), Order.NONE, change.lane()) : change;
+    }
+
+    /** Ties do, and so do tombstones and a snapshot's rows. */
+    private boolean goByArrival(Precedence.Change change, Order other, @Nullable Version live) {
+        if (!change.order().isKnown() && other.isKnown()) {
+            return change.op() == ChangeOp.DELETE || change.op() == ChangeOp.READ;
         }
-        int comparison = live == null ? 1 : order.compareTo(live.order());
-        return comparison < 0
-                || (comparison == 0 && !deletes && requireNonNull(live).isOfAStatement());
+        return change.order().tiesWith(other) || (!other.isKnown() && (live == null || !format.wantsTombstones()));
     }
 
-    /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
-    private boolean waitedForDelete(Key key, Order order, Order committedAfter) {
-        return Stream.of(index.grave(key), gravesByKey.get(key))
-                .filter(Objects::nonNull)
-                .allMatch(grave -> order.compareTo(grave.order()) != 0 && committedAfter.compareTo(grave.order()) > 0);
-    }
-
-    private static boolean isBuried(Order order, @Nullable Version grave) {
-        return grave != null && order.compareTo(grave.order()) <= 0;
-    }
-
-    private @Nullable Version liveRow(Key key) {
-        Version own = rows.get(key);
-        if (own == null) {
-            return index.liveRow(key);
+    private void put(Key key, Precedence.Change change, Version record, @Nullable Version live) {
+        if (change.op() == ChangeOp.READ) {
+            truncations.noteSnapshot(record.origin(), change.after());
         }
-        return own.isDeleted() ? null : own;
-    }
-
-    private void killPositions(int lane, long from, long to) {
-        if (from < to) {
-            killed.add(log.name(), LaneRange.of(lane, from, to));
+        if (change.op() == ChangeOp.CREATE && live != null && record.order().isAbove(live.order())) {
+            doubled.inserted(key, record.order(), change.after());
         }
+        states.replace(key, live, record);
     }
 
-    private Table withRecords() {
-        return table.with(log.with(LaneRange.appended(log.lanes(), published)));
+    private void delete(Key key, Precedence.Change change, Version record, @Nullable Version live) {
+        if (live != null && doubled.spares(key, record, change.after(), live)) {
+            return;
+        }
+        Grave grave = Precedence.graveOf(change, live, states.grave(key));
+        if (grave != null) {
+            states.bury(key, grave);
+            if (change.after().isAbove(record.order())) {
+                states.mark(Mark.DELETED_AFTER.of(key), change.after());
+            }
+        }
+        completions.delete(key, record.order(), live);
+        states.replace(key, live, Version.deleted(record.order()));
+    }
+
+    /** A tombstone's key that is JSON may also be the key column's own text. Then the table has had a row with just that key. */
+    private Key deletedKey(Key inJson, @Nullable Key literal, Origin tombstone) {
+        if (literal == null) {
+            return inJson;
+        }
+        if (states.markOf(Mark.BARE.of(literal)).isPresent()
+                || (states.row(literal) != null
+                        && states.markOf(Mark.WRAPPED.of(literal)).isEmpty())) {
+            states.mark(Mark.BARE.of(literal), Order.NONE);
+            return literal;
+        }
+        if (literal.equals(inJson)) {
+            refuse(tombstone, NAMES_NO_KEY);
+        }
+        return inJson;
+    }
+
+    private void refuse(Origin record, String reason) {
+        if (!round.log().setsAside()) {
+            throw format.decoded().misfit(record.lane(), record.position(), reason);
+        }
+        refused.put(record, reason);
+    }
+
+    private void setAside() {
+        Map<Origin, String> reasons = new HashMap<>(refused);
+        reasons.putAll(inDoubt);
+        doubled.inDoubt(round).forEach(delete -> reasons.put(delete, PERHAPS_THE_OTHER_ROW));
+        if (!reasons.isEmpty()) {
+            round.refusals().add(round, reasons);
+        }
     }
 }

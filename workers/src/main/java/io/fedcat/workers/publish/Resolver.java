@@ -9,7 +9,6 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogTail;
-import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.RecordFailure;
@@ -22,7 +21,9 @@ import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.keyed.ChangeRound;
 import io.fedcat.workers.keyed.KeyIndex;
+import io.fedcat.workers.keyed.Refusals;
 import io.fedcat.workers.keyed.Resolution;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
@@ -32,15 +33,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Publishes a keyed table's log. Each round decodes the new records, and commits them together with an edit that kills the rows which they
  * replace. It holds the edit claim only for that last part, so statements get their turns between rounds.
  */
 final class Resolver {
-    private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
 
     private static final long BYTES_PER_ROUND = 64 << 20;
 
@@ -57,7 +55,8 @@ final class Resolver {
             Source log,
             List<LaneRange> grown,
             NewChanges changes,
-            SettingAside bad) {}
+            SettingAside bad,
+            Refusals refusals) {}
 
     private record Stop(String advice, long schemaId, long atNanos) {}
 
@@ -98,10 +97,10 @@ final class Resolver {
             return new Round(Optional.empty(), 0, 0);
         }
         try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
-            LogTail tail = context.stores().log(table, log).tail(log.lanes(), lanes, memory.bytes());
+            LogTail tail = context.stores().log(table, log).tailInStep(log.lanes(), lanes, memory.bytes());
             SettingAside bad = new SettingAside(context.stores(), table, log.name(), turn.token());
-            NewChanges changes = new NewChanges(
-                    tail, ChangeRecords.of(table, log), log.setsAside() ? bad : Undecodable.STOP, memory);
+            Refusals refusals = new Refusals(log, bad);
+            NewChanges changes = new NewChanges(tail, ChangeRecords.of(table, log), refusals, memory);
             lanes.forEach(stops::remove);
             List<LaneRange> grown = new ArrayList<>(tail.grown());
             while (!grown.isEmpty()) {
@@ -110,7 +109,7 @@ final class Resolver {
                     Runnable onPublished =
                             withSegments ? segments.write(table, block, changes.asRows(grown)) : () -> {};
                     Optional<Problem> refusal =
-                            commit(new Attempt(turn, screening, table, log, grown, changes, bad), keys);
+                            commit(new Attempt(turn, screening, table, log, grown, changes, bad, refusals), keys);
                     if (refusal.isEmpty()) {
                         onPublished.run();
                     } else {
@@ -147,12 +146,20 @@ final class Resolver {
                         ErrorCode.BOUND_BEHIND,
                         "expected the table as it was when its new records were read; found it changed"));
             }
-            Resolution resolution = new Resolution(staged, table.source(log.name()), changes.format(), keys);
-            grown.forEach(range -> resolution.add(range, changes.read(range)));
+            Resolution resolution = Resolution.of(
+                    new ChangeRound(
+                            context.stores(),
+                            table,
+                            table.source(log.name()),
+                            changes.format(),
+                            grown,
+                            changes::read,
+                            attempt.refusals),
+                    keys);
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));
-            Edit edit = resolution.stage(context.stores(), setAside);
+            Edit edit = resolution.stage(staged, setAside);
             Publish publish = new Publish(
                     table.name(), log.name(), turn.token(), table.schema().id(), grown, changes.identity());
             String what = positions(grown) + " positions"
@@ -164,27 +171,20 @@ final class Resolver {
             Optional<Problem> refusal = editing.commit(turn, all, Step.PUBLISHED, positions(grown), what);
             if (refusal.isEmpty()) {
                 keys.apply(resolution, edit);
-                warnOfIncomplete(resolution.incomplete());
             }
             return refusal;
         }
     }
 
-    private void warnOfIncomplete(long records) {
-        if (records > 0) {
-            LOG.warn(
-                    "{} updates of {} left out a long value that was unchanged, and the table had no row to take it from. It is null."
-                            + " Have Debezium take a snapshot, and set REPLICA IDENTITY FULL",
-                    records,
-                    context.table());
-        }
-    }
-
     /** Nothing after a record may be published while its key is unknown. */
     private void stop(Table table, int lane, StoreException why) {
-        String advice =
-                "%s. Lane %s publishes nothing until the column is widened, remapped or dropped, or the log sets bad records aside"
-                        .formatted(why.getMessage(), lane);
+        String advice = "%s. Lane %s publishes nothing until %s"
+                .formatted(
+                        why.getMessage(),
+                        lane,
+                        SettingAside.isBad(why)
+                                ? "the column is widened, remapped or dropped, or the log sets bad records aside"
+                                : "that is mended");
         stops.put(lane, new Stop(advice, table.schema().id(), System.nanoTime()));
         context.reportFailure(why);
     }

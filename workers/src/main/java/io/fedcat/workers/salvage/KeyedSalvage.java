@@ -13,7 +13,6 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.KeyMemory;
@@ -21,7 +20,9 @@ import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.keyed.ChangeRound;
 import io.fedcat.workers.keyed.KeyIndex;
+import io.fedcat.workers.keyed.Refusals;
 import io.fedcat.workers.keyed.Resolution;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,28 +47,38 @@ final class KeyedSalvage {
     /** @param changes the rest of the commit */
     static Edit editFor(Stores stores, Table table, long token, FormatLevel level, List<Change> changes) {
         Table left = changes.stream().reduce(table, KeyedSalvage::without, (one, other) -> other);
+        StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, level);
         Edit edit = changes.stream()
                 .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
                 .findAny()
-                .map(publish -> resolve(stores, left, token, level, publish))
-                .orElseGet(
-                        () -> StagedEdit.ofSalvage(stores, left, token, level).killing(DeadSet.NONE));
+                .map(publish -> resolve(stores, staged, publish))
+                .orElseGet(() -> staged.killing(DeadSet.NONE));
         return edit.resetting();
     }
 
-    private static Edit resolve(Stores stores, Table left, long token, FormatLevel level, Publish publish) {
+    private static Edit resolve(Stores stores, StagedEdit staged, Publish publish) {
+        Table left = staged.table();
         Source log = left.source(publish.source());
         ChangeRecords format = ChangeRecords.of(left, log);
-        StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, level);
-        Resolution resolution = new Resolution(staged, log, format, new KeyIndex(stores, new KeyMemory()));
+
         SettingAside bad = new SettingAside(stores, left, log.name(), publish.token());
-        Projection columns = format.decoded().asking(log.setsAside() ? bad : Undecodable.STOP);
-        for (LaneRange range : publish.ranges()) {
-            LaneRange kept = range.onFrom(log.lanes().end().get(range.lane()));
-            resolution.add(kept, stores.log(left, log).batches(kept, columns));
-        }
+        Refusals refusals = new Refusals(log, bad);
+        Projection columns = format.decoded().asking(refusals);
+        List<LaneRange> kept = publish.ranges().stream()
+                .map(range -> range.onFrom(log.lanes().end().get(range.lane())))
+                .toList();
+        Resolution resolution = Resolution.of(
+                new ChangeRound(
+                        stores,
+                        left,
+                        log,
+                        format,
+                        kept,
+                        range -> stores.log(left, log).batches(range, columns),
+                        refusals),
+                new KeyIndex(stores, new KeyMemory()));
         bad.save();
-        return resolution.stage(stores, DeadSet.NONE);
+        return resolution.stage(staged, DeadSet.NONE);
     }
 
     /** The table less what a change gives up. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.bad;
 
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import java.util.function.Supplier;
 
@@ -7,6 +8,12 @@ import java.util.function.Supplier;
 public interface Undecodable {
     Undecodable STOP = (lane, position, why, raw) -> false;
 
+    /** For a reader that has no use for the records that do not fit. */
+    Undecodable PASS_OVER_MISFITS = (lane, position, why, raw) -> why instanceof MisfitException;
+
     /** @param raw copies the record, and is valid only during this call */
     boolean passesOver(int lane, long position, StoreException why, Supplier<RawRecord> raw);
+
+    /** Is shown each record's place before it is decoded. If it throws a misfit, that counts as the record's. */
+    default void admit(int lane, long position) {}
 }

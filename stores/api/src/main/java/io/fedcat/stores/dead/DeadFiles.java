@@ -2,8 +2,12 @@ package io.fedcat.stores.dead;
 
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
+import io.fedcat.stores.key.Key;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The dead files of one file store. Their names carry their writers' tokens, so they are collected like its other files. */
 public interface DeadFiles {
@@ -16,11 +20,22 @@ public interface DeadFiles {
     /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
     DeadSet read(DeadFile file);
 
-    /** Writes a durable file of at least one grave, reads it back, and gives its path. */
-    String writeGraves(long token, Graves graves);
+    /**
+     * Writes a durable file of at least one grave, reads it back, and gives its path.
+     *
+     * @param orderBy the ids of the columns that order them. It is empty below format level 14, whose readers know only files without them.
+     */
+    String writeGraves(long token, Graves graves, Optional<List<Integer>> orderBy);
 
-    /** @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged */
-    Graves readGraves(DeadFile file);
+    /**
+     * As {@link Graves#read}.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if it is gone or damaged. What it has passed on by then may be wrong.
+     */
+    void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action);
+
+    /** What a file of graves was written with. It reads nothing. */
+    Optional<List<Integer>> orderOfGraves(DeadFile file);
 
     /** How many graves a file holds. It reads nothing. */
     long countGraves(DeadFile file);

@@ -1,75 +1,135 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 
-/** Deleted keys, the oldest delete first. Each has the order up to which a record cannot bring it back. One thread at a time may use it. */
+/** The graves and marks of some keys, the oldest first. One thread at a time may use it. */
 public final class Graves {
-    private static final int FORMAT = 1;
-    private static final int KEY_WIDTH = 2;
-    private static final int HEADER_WIDTH = 2;
+    /** It has neither kinds nor graves without an order. */
+    private static final int FIRST_FORMAT = 1;
+
+    private static final int FORMAT = 2;
+    private static final int TAG = 2;
+    private static final int ORDER = 3;
 
     private final int width;
+    private final int remembered;
     private long[] numbers = {};
     private int length;
 
-    public Graves(int orderColumns) {
-        this.width = KEY_WIDTH + orderColumns;
+    private Graves(int orderColumns, int remembered) {
+        this.width = ORDER + orderColumns;
+        this.remembered = remembered;
+    }
+
+    /** None so far. */
+    public static Graves of(Schema schema) {
+        Upsert upsert = schema.upsert();
+        return new Graves(schema.orderColumns().size(), upsert == null ? 0 : upsert.rememberDeletes());
     }
 
     public int size() {
         return length / width;
     }
 
-    /** A delete without an order leaves none. */
-    public void add(Key key, Order order) {
-        if (!order.isKnown()) {
-            return;
-        }
+    /** It may forget what {@link #keepNewest} would. */
+    public void add(Key key, Grave grave) {
         if (length == numbers.length) {
-            numbers = Arrays.copyOf(numbers, Math.multiplyExact(width, 16 + size() + size() / 2));
+            keepNewest();
+            int room = Math.multiplyExact(width, 16 + size() + size() / 4);
+            numbers = room > numbers.length ? Arrays.copyOf(numbers, room) : numbers;
         }
         numbers[length] = key.high();
         numbers[length + 1] = key.low();
-        order.write(numbers, length + KEY_WIDTH);
+        numbers[length + TAG] = (grave.code() << 1) | (grave.order().isKnown() ? 1 : 0);
+        Arrays.fill(numbers, length + ORDER, length + width, 0);
+        grave.order().write(numbers, length + ORDER);
         length += width;
     }
 
-    public void forEach(BiConsumer<Key, Order> action) {
+    public void forEach(BiConsumer<Key, Grave> action) {
         for (int at = 0; at < length; at += width) {
-            action.accept(
-                    new Key(numbers[at], numbers[at + 1]), Order.read(numbers, at + KEY_WIDTH, width - KEY_WIDTH));
+            action.accept(new Key(numbers[at], numbers[at + 1]), graveAt(numbers, at, width));
         }
     }
 
-    public void keepNewest(int count) {
-        if (size() > count) {
-            numbers = Arrays.copyOfRange(numbers, length - count * width, length);
-            length = numbers.length;
+    /** Keeps as many graves as the table remembers, and as many marks. */
+    public void keepNewest() {
+        if (size() <= remembered) {
+            return;
+        }
+        int graves = 0;
+        int marks = 0;
+        int first = length;
+        for (int at = length - width; at >= 0; at -= width) {
+            if ((graveAt(numbers, at, width).kind() == Grave.Kind.MARK ? marks++ : graves++) < remembered) {
+                first -= width;
+                System.arraycopy(numbers, at, numbers, first, width);
+            }
+        }
+        length -= first;
+        System.arraycopy(numbers, first, numbers, 0, length);
+    }
+
+    /** Those that mean the same in the format from before level 14. */
+    public Graves ofFirstFormat() {
+        Graves kept = new Graves(width - ORDER, remembered);
+        forEach((key, grave) -> {
+            if (grave.order().isKnown() && grave.kind() != Grave.Kind.LOWERED) {
+                kept.add(key, grave);
+            }
+        });
+        return kept;
+    }
+
+    /** The format, the count of order columns, and then each key, its tag unless it is the first format, and its order, all as big-endian longs. */
+    public void write(OutputStream to, boolean inFirstFormat) throws IOException {
+        DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to));
+        out.writeLong(inFirstFormat ? FIRST_FORMAT : FORMAT);
+        out.writeLong(width - ORDER);
+        for (int at = 0; at < length; at++) {
+            if (!inFirstFormat || at % width != TAG) {
+                out.writeLong(numbers[at]);
+            }
+        }
+        out.flush();
+    }
+
+    /** Reads to the end, and holds only one at a time. It passes none on if they have another count of order columns. */
+    public static void read(InputStream from, int orderColumns, BiConsumer<Key, Grave> action) throws IOException {
+        DataInputStream in = new DataInputStream(new BufferedInputStream(from));
+        long format = in.readLong();
+        long columns = in.readLong();
+        if ((format != FIRST_FORMAT && format != FORMAT) || columns < 0 || columns > Upsert.MOST_ORDER_COLUMNS) {
+            throw new IOException("expected graves of format %s or %s".formatted(FIRST_FORMAT, FORMAT));
+        }
+        long[] one = new long[ORDER + (int) columns];
+        byte[] bytes = new byte[Long.BYTES * (one.length - (format == FIRST_FORMAT ? 1 : 0))];
+        LongBuffer longs = ByteBuffer.wrap(bytes).asLongBuffer();
+        while (in.read(bytes, 0, 1) > 0) {
+            in.readFully(bytes, 1, bytes.length - 1);
+            longs.rewind().get(one, 0, TAG);
+            one[TAG] = format == FIRST_FORMAT ? 1 : longs.get();
+            longs.get(one, ORDER, one.length - ORDER);
+            if (columns == orderColumns) {
+                action.accept(new Key(one[0], one[1]), graveAt(one, 0, one.length));
+            }
         }
     }
 
-    /** The format, the count of order columns, and then each key and its order, all as big-endian longs. */
-    public byte[] encode() {
-        ByteBuffer bytes = ByteBuffer.allocate(Math.multiplyExact(Long.BYTES, HEADER_WIDTH + length));
-        bytes.asLongBuffer().put(FORMAT).put(width - KEY_WIDTH).put(numbers, 0, length);
-        return bytes.array();
-    }
-
-    public static Graves decode(byte[] bytes) throws IOException {
-        LongBuffer in = ByteBuffer.wrap(bytes).asLongBuffer();
-        long columns = in.remaining() >= HEADER_WIDTH && in.get() == FORMAT ? in.get() : 0;
-        if (columns < 1 || columns > Upsert.MOST_ORDER_COLUMNS || in.remaining() % (KEY_WIDTH + columns) != 0) {
-            throw new IOException("expected graves of format " + FORMAT);
-        }
-        Graves graves = new Graves((int) columns);
-        graves.length = in.remaining();
-        graves.numbers = new long[graves.length];
-        in.get(graves.numbers);
-        return graves;
+    private static Grave graveAt(long[] numbers, int at, int width) {
+        long tag = numbers[at + TAG];
+        return Grave.of(tag >>> 1, (tag & 1) == 0 ? Order.NONE : Order.read(numbers, at + ORDER, width - ORDER));
     }
 }

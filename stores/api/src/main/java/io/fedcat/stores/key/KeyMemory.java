@@ -24,6 +24,13 @@ public final class KeyMemory {
         return share;
     }
 
+    /** A process with a larger heap, or with fewer keyed tables, may have room. */
+    public static final class NoRoomForKeys extends StoreException {
+        private NoRoomForKeys(String message) {
+            super(message);
+        }
+    }
+
     /** What one table's maps take. */
     public final class Share implements AutoCloseable {
         private final long reserved;
@@ -48,9 +55,9 @@ public final class KeyMemory {
                 // Threads may still be filling a map that was given up.
                 if (closed || (wanted > held && ofOthers + wanted > BYTES)) {
                     refused = wanted;
-                    throw new StoreException(
+                    throw new NoRoomForKeys(
                             ("expected the table's keys to fit in half the heap, which is %s MB; found that they need about %s MB or more, and that other"
-                                            + " keyed tables take %s MB. Raise -Xmx, by 128 MB for each million keys")
+                                            + " keyed tables take %s MB. Raise -Xmx, by 128 MB for each million keys and remembered deletes")
                                     .formatted(BYTES >> 20, wanted >> 20, ofOthers >> 20));
                 }
                 used += bytes;

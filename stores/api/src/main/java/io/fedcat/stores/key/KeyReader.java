@@ -25,8 +25,12 @@ public final class KeyReader {
         this.keyPlaces = schema.keyColumns().stream().mapToInt(columns::indexOf).toArray();
         this.orderPlaces =
                 schema.orderColumns().stream().mapToInt(columns::indexOf).toArray();
+        this.sha256 = sha256();
+    }
+
+    public static MessageDigest sha256() {
         try {
-            this.sha256 = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

@@ -25,6 +25,19 @@ public final class Order implements Comparable<Order> {
         System.arraycopy(values, 0, into, at, values.length);
     }
 
+    /** It is 0 for {@link #NONE}. */
+    long first() {
+        return isKnown() ? values[0] : 0;
+    }
+
+    public boolean isAbove(Order other) {
+        return compareTo(other) > 0;
+    }
+
+    public boolean tiesWith(Order other) {
+        return compareTo(other) == 0;
+    }
+
     public boolean isKnown() {
         return values.length > 0;
     }

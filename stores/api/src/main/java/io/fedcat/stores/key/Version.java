@@ -1,6 +1,5 @@
 package io.fedcat.stores.key;
 
-import io.fedcat.model.table.Author;
 import io.fedcat.stores.row.Origin;
 
 /** One version of a key's row. */
@@ -12,14 +11,5 @@ public record Version(Origin origin, Order order) {
 
     public boolean isDeleted() {
         return origin.lane() < 0;
-    }
-
-    public boolean isOfAStatement() {
-        return origin.author() == Author.STATEMENT;
-    }
-
-    /** On a tie it is this one. */
-    public Version orLater(Version other) {
-        return other.order.compareTo(order) > 0 ? other : this;
     }
 }

@@ -7,63 +7,67 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Order;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a keyed table's log, each of which replaces or deletes the row of its key. To tell which, they are decoded with more
- * columns than were asked for: the {@code op}, and for a resolver the key in Debezium's {@code before}. It is safe for any number of threads.
+ * columns than were asked for: the {@code op}, and whatever else a resolver needs. It is safe for any number of threads.
  */
 public final class ChangeRecords {
     /** A log without tombstones takes a record with the key and {@code "fedcat:op": "d"} for one. */
     private static final String PLAIN_OP = "fedcat:op";
 
     private static final String AFTER = Upsert.Format.DEBEZIUM.pathOf("");
-
     private static final String SOURCE = "source.";
 
     /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
-    private static final Pattern LAST_COMMIT = Pattern.compile("\\[\"(\\d{1,18})\"");
+    private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
 
-    /** What a record does. */
-    public enum Op {
-        PUT,
-        /** A put of a key that the source did not have. */
-        CREATE,
-        /** A put from a snapshot. Its place in the source's log is no order, since a transaction that commits later may have an earlier one. */
-        READ,
-        DELETE,
-        TRUNCATE,
-        MESSAGE,
-        UNKNOWN;
+    /** Stands for the op of a tombstone. */
+    private static final Object TOMBSTONE = new Object();
 
-        boolean givesRow() {
-            return this == PUT || this == CREATE || this == READ;
-        }
-    }
+    private static final int NOWHERE = -1;
 
     private final Table table;
     private final Source log;
     private final boolean isDebezium;
+    private final boolean isByLsn;
     private final boolean resolves;
     private final List<Column> wanted;
+    private final List<Column> columns;
+    private final List<Field> fields;
     private final int[] keyPlaces;
 
     /** The order's columns that tell a place in the source's log, and are no data of its row. */
     private final int[] positionPlaces;
 
-    /** Where PostgreSQL's {@code source.sequence} is decoded, or -1. */
-    private final int sequencePlace;
+    /** The wanted columns that are neither of the key nor of the order. */
+    private final int[] otherPlaces;
 
     /** For each of the {@link #keyPlaces}, where a delete has its value. */
     private final int[] deletedKeyPlaces;
 
+    private final int opPlace;
+    private final int sequencePlace;
+    private final int leftOutPlace;
+    private final int beforePlace;
+    private final int recordKeyPlace;
+    private final int timestampPlace;
     private final Projection decoded;
 
     ChangeRecords(Table table, Source log, List<Column> wanted, List<Field> wantedFields, boolean resolves) {
@@ -72,34 +76,36 @@ public final class ChangeRecords {
         this.isDebezium = table.schema().recordFormat() == Upsert.Format.DEBEZIUM;
         this.resolves = resolves;
         this.wanted = List.copyOf(wanted);
-        this.keyPlaces = placesOf(table.schema().keyColumns());
+        this.columns = new ArrayList<>(wanted);
+        this.fields = new ArrayList<>(wantedFields);
+        columns.replaceAll(column -> new Column(column.id(), column.name(), column.type(), false));
+
         int[] orderPlaces = placesOf(table.schema().orderColumns());
+        List<Column> deciding = KeyReader.columnsOf(table.schema());
+        this.keyPlaces = placesOf(table.schema().keyColumns());
+        this.otherPlaces = IntStream.range(0, wanted.size())
+                .filter(place -> !deciding.contains(wanted.get(place)))
+                .toArray();
         this.positionPlaces = IntStream.of(orderPlaces)
                 .filter(place ->
                         isDebezium && pathInEnvelope(wantedFields.get(place)).startsWith(SOURCE))
                 .toArray();
-        this.deletedKeyPlaces = keyPlaces.clone();
-        List<Column> columns = new ArrayList<>(wanted);
-        columns.replaceAll(column -> new Column(column.id(), column.name(), column.type(), false));
-        List<Field> fields = new ArrayList<>(wantedFields);
-        columns.add(new Column(0, "op", ColumnType.of(ColumnType.Kind.STRING), false));
-        fields.add(new Field(0, isDebezium ? "op" : PLAIN_OP, 0, true));
-        for (int i = 0; resolves && isDebezium && i < keyPlaces.length; i++) {
-            Field field = fields.get(keyPlaces[i]);
-            LogField place = LogField.parse(field.name());
-            if (place.part() == LogField.Part.VALUE && place.path().startsWith(AFTER)) {
-                deletedKeyPlaces[i] = columns.size();
-                columns.add(columns.get(keyPlaces[i]));
-                fields.add(movedTo("before." + place.path().substring(AFTER.length()), field));
-            }
-        }
-        boolean isByLsn = orderPlaces.length == 1
+        this.isByLsn = isDebezium
+                && orderPlaces.length == 1
                 && pathInEnvelope(fields.get(orderPlaces[0])).equals(SOURCE + "lsn");
-        this.sequencePlace = resolves && isDebezium && isByLsn ? columns.size() : -1;
-        if (sequencePlace >= 0) {
-            columns.add(new Column(0, "sequence", ColumnType.of(ColumnType.Kind.STRING), false));
-            fields.add(new Field(0, SOURCE + "sequence", 0, true));
-        }
+
+        boolean ofEnvelopes = resolves && isDebezium;
+        this.opPlace = add(ColumnType.Kind.STRING, isDebezium ? "op" : PLAIN_OP);
+        this.deletedKeyPlaces =
+                ofEnvelopes ? IntStream.of(keyPlaces).map(this::addFromBefore).toArray() : keyPlaces;
+        this.sequencePlace = ofEnvelopes ? add(ColumnType.Kind.STRING, SOURCE + "sequence") : NOWHERE;
+        this.leftOutPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:left-out") : NOWHERE;
+        this.beforePlace = ofEnvelopes ? addSignOfBefore(keyPlaces[0], deletedKeyPlaces[0]) : NOWHERE;
+        this.recordKeyPlace = resolves && !isDebezium && hasOneKeyInTheValue() && takesAnyText(wanted.get(keyPlaces[0]))
+                ? add(ColumnType.Kind.BINARY, "record_key()")
+                : NOWHERE;
+        this.timestampPlace =
+                resolves && log.lanes().count() > 1 ? add(ColumnType.Kind.LONG, "record_timestamp()") : NOWHERE;
         this.decoded = new Projection(table, log, columns, fields, this, isDebezium);
     }
 
@@ -108,37 +114,102 @@ public final class ChangeRecords {
         return new ChangeRecords(table, log, table.schema().columns(), log.mapping(), true);
     }
 
+    /** Likewise, with only the key and the order. */
+    public static ChangeRecords ofKeys(Table table, Source log) {
+        List<Column> deciding = KeyReader.columnsOf(table.schema());
+        return new ChangeRecords(
+                table, log, deciding, Projection.of(table, log, deciding).fields(), true);
+    }
+
     /** What to read the log with. The wanted columns come first. */
     public Projection decoded() {
         return decoded;
     }
 
-    public Op op(Batch records, int row) {
-        return opAt(records.column(wanted.size()), row);
+    public ChangeOp op(Batch records, int row) {
+        return opAt(records.column(opPlace), row);
     }
 
-    /** For a table in the order of PostgreSQL's {@code source.lsn}, a place in its log that the record's transaction committed after. */
+    /** Whether the order is PostgreSQL's {@code source.lsn}, and nothing else. */
+    public boolean isByLsn() {
+        return isByLsn;
+    }
+
+    /** A place in PostgreSQL's log that the record's transaction committed after. No two transactions have the same. */
     public Order committedAfter(Batch records, int row) {
-        Matcher sequence = LAST_COMMIT.matcher(
-                sequencePlace < 0
-                        ? ""
-                        : String.valueOf(records.column(sequencePlace).get(row)));
-        return sequence.lookingAt() ? Order.of(Long.parseLong(sequence.group(1))) : Order.NONE;
+        if (sequencePlace == NOWHERE) {
+            return Order.NONE;
+        }
+        Matcher sequence =
+                LAST_COMMIT.matcher(String.valueOf(records.column(sequencePlace).get(row)));
+        return sequence.lookingAt()
+                ? Order.of(Long.parseLong(Objects.requireNonNullElse(sequence.group(1), "0")))
+                : Order.NONE;
     }
 
-    /** The same records with only the wanted columns, in which a delete has its key, and a snapshot's record no place in the source's log. */
+    /** The columns for which Debezium sent a placeholder. They are null in the batch. */
+    public BitSet leftOut(Batch records, int row) {
+        return leftOutPlace != NOWHERE && records.column(leftOutPlace).get(row) instanceof ByteBuffer bits
+                ? BitSet.valueOf(bits)
+                : new BitSet();
+    }
+
+    /** Whether it is a change of PostgreSQL's that came without its earlier row, and so without the long values that it kept. */
+    public boolean mayLackValues(Batch records, int row) {
+        return beforePlace != NOWHERE
+                && records.column(beforePlace).isNull(row)
+                && !records.column(sequencePlace).isNull(row)
+                && op(records, row) != ChangeOp.READ;
+    }
+
+    /** The record's timestamp, or -1 if it has none or the log has one lane. */
+    public long sentAtMs(Batch records, int row) {
+        return timestampPlace == NOWHERE || records.column(timestampPlace).isNull(row)
+                ? -1
+                : ((NumberColumn) records.column(timestampPlace)).bits(row);
+    }
+
+    /** For a tombstone whose key is JSON, and could also be the key column's text: the key that it has as that text. */
+    public @Nullable Key literalKey(Batch records, int row, KeyReader keys) {
+        if (recordKeyPlace == NOWHERE || records.column(recordKeyPlace).isNull(row)) {
+            return null;
+        }
+        List<BatchColumn> literal = new ArrayList<>(records.columns());
+        literal.set(keyPlaces[0], records.column(recordKeyPlace));
+        return keys.key(records.withColumns(literal), row);
+    }
+
+    /** Whether a row's key column begins as JSON does, while its record's key is other bytes. */
+    public boolean wrapsAKeyLikeJson(Batch records, int row) {
+        return recordKeyPlace != NOWHERE
+                && records.column(keyPlaces[0]) instanceof BytesColumn key
+                && key.length(row) > 0
+                && beginsLikeJson(key.data()[key.offset(row)])
+                && !records.column(recordKeyPlace).isNull(row)
+                && !Arrays.equals(key.copyOf(row), ((BytesColumn) records.column(recordKeyPlace)).copyOf(row));
+    }
+
+    public static boolean beginsLikeJson(byte first) {
+        return first == '{' || first == '"';
+    }
+
+    /**
+     * The same records with only the wanted columns, in which a delete has its key. A snapshot's record has no place in the source's log
+     * there, since a transaction that commits later may have an earlier one.
+     */
     public Batch normalized(Batch records) {
-        List<BatchColumn> columns = new ArrayList<>(records.columns().subList(0, wanted.size()));
+        List<BatchColumn> own = new ArrayList<>(records.columns().subList(0, wanted.size()));
         for (int i = 0; i < keyPlaces.length; i++) {
             if (deletedKeyPlaces[i] != keyPlaces[i]) {
-                columns.set(
-                        keyPlaces[i], replaced(records, keyPlaces[i], Op.DELETE, records.column(deletedKeyPlaces[i])));
+                own.set(
+                        keyPlaces[i],
+                        replaced(records, keyPlaces[i], ChangeOp.DELETE, records.column(deletedKeyPlaces[i])));
             }
         }
         for (int place : positionPlaces) {
-            columns.set(place, replaced(records, place, Op.READ, null));
+            own.set(place, replaced(records, place, ChangeOp.READ, null));
         }
-        return records.withColumns(columns);
+        return records.withColumns(own);
     }
 
     /** What any reader of the log gets of these records. */
@@ -151,49 +222,86 @@ public final class ChangeRecords {
         return resolves && !isDebezium;
     }
 
-    /**
-     * As {@link #decoded}, but the key columns that lie in the value of other records are read from the record's key.
-     *
-     * @param hasFields whether that has fields, named as the last part of their paths. If not, it is the value of the only key column.
-     */
-    public Projection ofTombstones(boolean hasFields) {
-        List<Field> fields = new ArrayList<>(decoded.fields());
-        for (int place : keyPlaces) {
-            LogField field = decoded.logFields().get(place);
-            String name = field.path().substring(field.path().lastIndexOf('.') + 1);
-            if (field.part() == LogField.Part.VALUE) {
-                fields.set(
-                        place,
-                        movedTo(
-                                "record_key(%s)".formatted(hasFields || keyPlaces.length > 1 ? name : ""),
-                                fields.get(place)));
-            }
-        }
-        return new Projection(table, log, decoded.columns(), fields, this, true);
+    /** If so, no mapping says how a record's key is written. */
+    public boolean hasOneKeyInTheValue() {
+        return keyPlaces.length == 1
+                && LogField.parse(fields.get(keyPlaces[0]).name()).part() == LogField.Part.VALUE;
     }
 
-    /** Makes the values of a record those of a delete. */
-    public void markDeleted(@Nullable Object[] values) {
-        values[wanted.size()] = "d";
+    /** As {@link #decoded}, for a tombstone whose key is the value of the only key column. */
+    public Projection ofBareTombstones() {
+        return ofTombstones(
+                place -> keyPlaces.length == 1 ? "" : wanted.get(place).name());
+    }
+
+    /** Likewise, for each way in which a key's fields may be named: as the paths' last parts, as the columns, or as the paths. */
+    public List<Projection> ofTombstonesWithFields() {
+        IntFunction<String> path = place -> decoded.logFields().get(place).path();
+        return Stream.<IntFunction<String>>of(
+                        place -> path.apply(place).substring(path.apply(place).lastIndexOf('.') + 1),
+                        place -> wanted.get(place).name(),
+                        path)
+                .filter(naming ->
+                        IntStream.of(keyPlaces).mapToObj(naming).distinct().count() == keyPlaces.length)
+                .map(this::ofTombstones)
+                .toList();
+    }
+
+    /**
+     * Makes the values of a tombstone those of a delete.
+     *
+     * @param json its key, if that was read as JSON
+     */
+    public void markDeleted(@Nullable Object[] values, byte @Nullable [] json) {
+        values[opPlace] = TOMBSTONE;
+        if (recordKeyPlace != NOWHERE) {
+            values[recordKeyPlace] = json;
+        }
+    }
+
+    /** Whether {@link #literalKey} can give one. */
+    public boolean mayHaveLiteralKeys() {
+        return recordKeyPlace != NOWHERE;
+    }
+
+    /** Before a record's values are fitted, empties those that are no data: all that a delete does not need, and placeholders. */
+    void prepare(@Nullable Object[] values, Batch.Builder batch) {
+        boolean isTombstone = values[opPlace] == TOMBSTONE;
+        if (isTombstone) {
+            values[opPlace] = "d";
+        }
+        ChangeOp op = values[opPlace] == Projection.IN_BATCH
+                ? opAt(batch.column(opPlace), batch.row())
+                : opNamed(values[opPlace]);
+        if (!op.givesRow()) {
+            for (int place : otherPlaces) {
+                values[place] = null;
+            }
+            if (recordKeyPlace != NOWHERE && !isTombstone) {
+                values[recordKeyPlace] = null;
+            }
+        }
+        if (isDebezium) {
+            BitSet leftOut = op == ChangeOp.READ ? new BitSet() : emptyPlaceholders(values, batch);
+            if (leftOutPlace != NOWHERE) {
+                values[leftOutPlace] = leftOut.isEmpty() ? null : leftOut.toByteArray();
+            }
+        }
     }
 
     /** Checks the record that has just been set in a batch. */
     void require(int lane, long position, Batch.Builder batch) {
         int row = batch.row();
-        Op op = opAt(batch.column(wanted.size()), row);
-        if (op == Op.UNKNOWN || (op == Op.TRUNCATE && resolves)) {
+        ChangeOp op = opAt(batch.column(opPlace), row);
+        if (op == ChangeOp.UNKNOWN) {
             throw decoded.misfit(
                     lane,
                     position,
-                    "expected the op c, r, u or d; found '%.20s'%s"
-                            .formatted(
-                                    batch.column(wanted.size()).get(row),
-                                    op == Op.TRUNCATE
-                                            ? ", a truncation, which is not followed. Delete the earlier rows with a statement"
-                                            : ""));
+                    "expected the op c, r, u or d; found '%.20s'"
+                            .formatted(batch.column(opPlace).get(row)));
         }
-        int[] places = op == Op.DELETE ? deletedKeyPlaces : keyPlaces;
-        for (int i = 0; i < places.length && (op.givesRow() || (op == Op.DELETE && resolves)); i++) {
+        int[] places = op == ChangeOp.DELETE ? deletedKeyPlaces : keyPlaces;
+        for (int i = 0; i < places.length && (op.givesRow() || (op == ChangeOp.DELETE && resolves)); i++) {
             if (batch.column(places[i]).isNull(row)) {
                 throw decoded.misfit(
                         lane,
@@ -201,36 +309,54 @@ public final class ChangeRecords {
                         "expected a value for the key '%s'%s; found none"
                                 .formatted(
                                         wanted.get(keyPlaces[i]).name(),
-                                        op == Op.DELETE && !isDebezium
+                                        op == ChangeOp.DELETE && !isDebezium
                                                 ? " in the key of a tombstone"
-                                                : " at "
-                                                        + decoded.fields()
-                                                                .get(places[i])
-                                                                .name()));
+                                                : " at " + fields.get(places[i]).name()));
             }
         }
     }
 
-    /** A record without one is a put, as an ingest's is. */
-    private Op opAt(BatchColumn column, int row) {
-        BytesColumn ops = (BytesColumn) column;
-        if (ops.isNull(row)) {
-            return Op.PUT;
+    private BitSet emptyPlaceholders(@Nullable Object[] values, Batch.Builder batch) {
+        BitSet emptied = new BitSet();
+        for (int place : otherPlaces) {
+            if (values[place] == Projection.IN_BATCH
+                    ? Placeholders.isOne(batch.column(place), batch.row())
+                    : Placeholders.isOne(values[place])) {
+                values[place] = null;
+                emptied.set(place);
+            }
         }
-        Op op = switch (ops.length(row) == 1 ? ops.data()[ops.offset(row)] : 0) {
-            case 'u' -> Op.PUT;
-            case 'c' -> Op.CREATE;
-            case 'r' -> Op.READ;
-            case 'd' -> Op.DELETE;
-            case 't' -> Op.TRUNCATE;
-            case 'm' -> Op.MESSAGE;
-            default -> Op.UNKNOWN;
-        };
-        return isDebezium || op == Op.DELETE ? op : Op.UNKNOWN;
+        return emptied;
+    }
+
+    private Projection ofTombstones(IntFunction<String> naming) {
+        List<Field> inKey = new ArrayList<>(fields);
+        for (int place : keyPlaces) {
+            if (decoded.logFields().get(place).part() == LogField.Part.VALUE) {
+                inKey.set(place, movedTo("record_key(%s)".formatted(naming.apply(place)), fields.get(place)));
+            }
+        }
+        return new Projection(table, log, columns, inKey, this, true);
+    }
+
+    private ChangeOp opAt(BatchColumn column, int row) {
+        BytesColumn ops = (BytesColumn) column;
+        return ops.isNull(row) ? ChangeOp.PUT : opOf(ops.length(row) == 1 ? ops.data()[ops.offset(row)] : 0);
+    }
+
+    private ChangeOp opNamed(@Nullable Object name) {
+        return name == null
+                ? ChangeOp.PUT
+                : opOf(name instanceof String text && text.length() == 1 ? text.charAt(0) : 0);
+    }
+
+    private ChangeOp opOf(int letter) {
+        ChangeOp op = ChangeOp.ofLetter(letter);
+        return isDebezium || op == ChangeOp.DELETE ? op : ChangeOp.UNKNOWN;
     }
 
     /** A column in which the records of one op have another's values, or nulls. */
-    private BatchColumn replaced(Batch records, int place, Op op, @Nullable BatchColumn other) {
+    private BatchColumn replaced(Batch records, int place, ChangeOp op, @Nullable BatchColumn other) {
         BatchColumn own = records.column(place);
         if (IntStream.range(0, records.size()).noneMatch(row -> op(records, row) == op)) {
             return own;
@@ -247,16 +373,50 @@ public final class ChangeRecords {
         return mixed;
     }
 
-    private int[] placesOf(List<Column> columns) {
-        return columns.stream()
+    private int[] placesOf(List<Column> some) {
+        return some.stream()
                 .mapToInt(wanted::indexOf)
                 .filter(place -> place >= 0)
                 .toArray();
     }
 
+    /** Has one more column decoded, and gives its place. */
+    private int add(ColumnType.Kind kind, String field) {
+        columns.add(new Column(0, field, ColumnType.of(kind), false));
+        fields.add(new Field(0, field, 0, true));
+        return columns.size() - 1;
+    }
+
+    /** Gives the place at which a delete has a key column. */
+    private int addFromBefore(int keyPlace) {
+        Field field = fields.get(keyPlace);
+        String path = pathInEnvelope(field);
+        if (!path.startsWith(AFTER)) {
+            return keyPlace;
+        }
+        columns.add(columns.get(keyPlace));
+        fields.add(movedTo("before." + path.substring(AFTER.length()), field));
+        return columns.size() - 1;
+    }
+
+    /** Gives the place of a column that is null only if {@code before} is. */
+    private int addSignOfBefore(int keyPlace, int deletedKeyPlace) {
+        return deletedKeyPlace != keyPlace
+                ? deletedKeyPlace
+                : add(
+                        ColumnType.Kind.STRING,
+                        "json_text(before.%s)"
+                                .formatted(LogField.parse(fields.get(keyPlace).name())
+                                        .path()));
+    }
+
+    private static boolean takesAnyText(Column key) {
+        return key.type().kind() == ColumnType.Kind.STRING || key.type().kind() == ColumnType.Kind.BINARY;
+    }
+
     private static String pathInEnvelope(Field field) {
         LogField place = LogField.parse(field.name());
-        return place.part() == LogField.Part.VALUE ? place.path().replaceFirst("^payload\\.", "") : "";
+        return place.part() == LogField.Part.VALUE ? ConnectSchemas.withinPayload(place.path()) : "";
     }
 
     /** A field of the same format at another place. */

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * A value as a record has it, with the format that tells what it means. It is decoded only once its column is known to read it.
  *
  * @param value a number, text or bytes. A value that needs no format, such as a time in ISO 8601, stands for itself.
+ * @param scale of a decimal, if its record states one
  */
-public record Encoded(Object value, Format format) {
+public record Encoded(Object value, Format format, @Nullable Integer scale) {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,30}(\\.\\d{1,30})?([eE][+-]?\\d{1,2})?");
     private static final ColumnType BINARY = ColumnType.of(ColumnType.Kind.BINARY);
@@ -33,6 +34,10 @@ public record Encoded(Object value, Format format) {
     /** A key's or a header's bytes, which are text unless the format or the column says otherwise. */
     @SuppressWarnings("ArrayRecordComponent") // Nothing changes or compares them.
     public record Bytes(byte[] bytes) {}
+
+    public Encoded(Object value, Format format) {
+        this(value, format, null);
+    }
 
     /** The value itself if it has no format. */
     public static @Nullable Object of(@Nullable Object value, Format format) {
@@ -74,7 +79,8 @@ public record Encoded(Object value, Format format) {
     }
 
     private Object decodeInner(Object scalar, ColumnType type) {
-        return Values.fitStored(format.gives(type.kind()) ? new Encoded(scalar, format).decode(type) : scalar, type);
+        return Values.fitStored(
+                format.gives(type.kind()) ? new Encoded(scalar, format, scale).decode(type) : scalar, type);
     }
 
     private static Object sinceEpoch(Object found, long times, long divisor, ColumnType type) {
@@ -115,14 +121,14 @@ public record Encoded(Object value, Format format) {
     }
 
     /** Debezium gives a number of no fixed scale as an object of two fields. */
-    private static Object decimal(Object found, ColumnType type) {
+    private Object decimal(Object found, ColumnType type) {
         if (found instanceof Map<?, ?> parts
-                && parts.get("scale") instanceof Integer scale
+                && parts.get("scale") instanceof Integer own
                 && parts.get("value") != null) {
-            return new BigDecimal(unscaled(parts.get("value")), scale);
+            return new BigDecimal(unscaled(parts.get("value")), own);
         }
         boolean isBytes = found instanceof String || found instanceof ByteBuffer || found instanceof byte[];
-        return isBytes ? new BigDecimal(unscaled(found), type.scale()) : found;
+        return isBytes ? new BigDecimal(unscaled(found), scale == null ? type.scale() : scale) : found;
     }
 
     private static BigInteger unscaled(Object bytes) {

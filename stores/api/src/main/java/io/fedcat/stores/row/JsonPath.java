@@ -34,13 +34,18 @@ final class JsonPath {
         JsonPath root = new JsonPath("", new HashMap<>());
         root.isParent = true;
         root.add(Stamp.KEY);
+        if (columns.looksIntoPayload()) {
+            JsonPath payload = new JsonPath("", root.all);
+            payload.isParent = true;
+            root.all.put(ConnectSchemas.PAYLOAD, payload);
+        }
         for (int column = 0; column < columns.size(); column++) {
             JsonPath own = root.add(columns.fields().get(column).name());
             // A keyed table's own columns come before those that are decoded only to resolve it.
             own.named = own.named < 0 ? column : own.named;
             LogField field = columns.logFields().get(column);
             if (field.part() == LogField.Part.VALUE) {
-                String path = field.path();
+                String path = columns.looksIntoPayload() ? ConnectSchemas.withinPayload(field.path()) : field.path();
                 JsonPath place = path.isEmpty() ? root : root.add(path);
                 place.derived = Arrays.copyOf(place.derived, place.derived.length + 1);
                 place.derived[place.derived.length - 1] = column;
@@ -49,9 +54,7 @@ final class JsonPath {
                 }
             }
         }
-        if (columns.looksIntoPayload()) {
-            root.all.computeIfAbsent("payload", unmapped -> new JsonPath("", root.all)).isParent = true;
-        }
+
         return root;
     }
 

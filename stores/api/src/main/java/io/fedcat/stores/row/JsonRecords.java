@@ -20,7 +20,9 @@ import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class JsonRecords {
     static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(RowLength.MAX_READ)
+                    .maxNameLength(RowLength.MAX_READ)
                     .build())
             .build();
 
@@ -77,10 +80,13 @@ public final class JsonRecords {
         /** What its path leads to, if that is another place. */
         private @Nullable Object @Nullable [] derived;
 
+        private @Nullable BitSet derivedFromOwnKeys;
+
         /** Of the strings that have been taken, so that a row which is too long is never held whole. */
         private long length;
 
         private @Nullable Stamp stamp;
+        private @Nullable ByteBuffer schema;
 
         Decoding(int lane, long position, byte[] bytes, int offset, Batch.Builder batch) {
             this.lane = lane;
@@ -94,7 +100,7 @@ public final class JsonRecords {
         void read(JsonParser json, JsonToken token, JsonPath place, boolean isOwnKey) throws IOException {
             int named = isOwnKey ? place.named() : -1;
             if (token.isStructStart()) {
-                readNested(json, token, place, named);
+                readNested(json, token, place, named, isOwnKey);
                 return;
             }
             if (named >= 0) {
@@ -103,12 +109,13 @@ public final class JsonRecords {
             for (int column : place.derived()) {
                 if (column != named) {
                     // What the record's own key holds must not be overwritten in the batch.
-                    derive(column, scalar(json, token, column, formatOf(column), own[column] == null));
+                    derive(column, scalar(json, token, column, formatOf(column), own[column] == null), isOwnKey);
                 }
             }
         }
 
-        private void readNested(JsonParser json, JsonToken token, JsonPath place, int named) throws IOException {
+        private void readNested(JsonParser json, JsonToken token, JsonPath place, int named, boolean isOwnKey)
+                throws IOException {
             boolean isWanted = named >= 0 || place.derived().length > 0;
             long start = isWanted ? json.currentTokenLocation().getByteOffset() : 0;
             if (token == JsonToken.START_OBJECT && place.isParent()) {
@@ -122,7 +129,7 @@ public final class JsonRecords {
             }
             for (int column : place.derived()) {
                 if (column != named) {
-                    derive(column, nested(column, formatOf(column), (int) start, count));
+                    derive(column, nested(column, formatOf(column), (int) start, count), isOwnKey);
                 }
             }
         }
@@ -132,14 +139,21 @@ public final class JsonRecords {
             for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
                 JsonToken token = json.nextToken();
                 JsonPath place = object.child(key);
-                if (place == null) {
-                    json.skipChildren();
-                    continue;
-                }
+                boolean isSchema =
+                        schemas.matter() && object == root && token == JsonToken.START_OBJECT && key.equals("schema");
+                int start = isSchema ? (int) json.currentTokenLocation().getByteOffset() : 0;
                 if (place == ofStamp && token == JsonToken.VALUE_STRING) {
                     stamp = new Stamp(json.getText());
                 }
-                read(json, token, place, object == root);
+                if (place == null) {
+                    json.skipChildren();
+                } else {
+                    read(json, token, place, object == root);
+                }
+                if (isSchema) {
+                    schema = ByteBuffer.wrap(
+                            bytes, offset + start, (int) json.currentLocation().getByteOffset() - start);
+                }
             }
         }
 
@@ -155,11 +169,21 @@ public final class JsonRecords {
             projection.add(lane, position, own, batch);
         }
 
-        private void derive(int column, Object value) {
+        /** Under a format too, the key of exactly a path's name goes before that path. */
+        private void derive(int column, Object value, boolean isOwnKey) {
             if (derived == null) {
                 derived = new Object[own.length];
             }
-            derived[column] = derived[column] == null ? value : Special.REPEATED;
+            if (isOwnKey && derivedFromOwnKeys == null) {
+                derivedFromOwnKeys = new BitSet();
+            }
+            boolean hasOwnKey = derivedFromOwnKeys != null && derivedFromOwnKeys.get(column);
+            if (isOwnKey == hasOwnKey) {
+                derived[column] = derived[column] == null ? value : Special.REPEATED;
+            } else if (isOwnKey) {
+                derived[column] = value;
+                requireNonNull(derivedFromOwnKeys).set(column);
+            }
         }
 
         private Object scalar(JsonParser json, JsonToken token, int column, Format format, boolean maySet)
@@ -222,6 +246,7 @@ public final class JsonRecords {
 
     private final JsonPath root;
     private final JsonPath ofStamp;
+    private final ConnectSchemas schemas;
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
@@ -231,6 +256,7 @@ public final class JsonRecords {
                         .allMatch(field -> field.path().isEmpty());
         this.shortcuts = new JsonShortcut[projection.size()];
         Arrays.setAll(shortcuts, column -> JsonShortcut.of(projection, column));
+        this.schemas = new ConnectSchemas(projection.logFields());
         this.root = JsonPath.rootOf(projection);
         this.ofStamp = requireNonNull(root.child(Stamp.KEY));
     }
@@ -261,12 +287,15 @@ public final class JsonRecords {
                 ? BOM.length
                 : 0;
         Decoding record = new Decoding(lane, position, bytes, offset + skipped, batch);
-        try (JsonParser json = JSON.createParser(bytes, offset + skipped, length - skipped)) {
+        try (JsonParser json = parsersFor(length).createParser(bytes, offset + skipped, length - skipped)) {
             JsonToken first = json.nextToken();
             if (first == null || (first != JsonToken.START_OBJECT && !wantsWholeKeys)) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
             record.read(json, first, root, false);
+            if (record.schema != null && record.derived != null) {
+                schemas.applyTo(record.derived, record.schema);
+            }
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
@@ -314,6 +343,13 @@ public final class JsonRecords {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteArray();
+    }
+
+    /** A factory remembers the keys that it has seen, so a text that may have long ones gets its own. */
+    static JsonFactory parsersFor(int length) {
+        return length > StreamReadConstraints.DEFAULT_MAX_NAME_LEN
+                ? JSON.rebuild().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build()
+                : JSON;
     }
 
     /** Jackson turns some invalid UTF-8 into characters, and takes a record that begins with a zero for UTF-16. */

@@ -29,7 +29,7 @@ final class NestedJson {
 
     /** The value as {@link NestedValues} takes it. The type says only how its numbers are kept, and what stays text. */
     static Object parse(String text, ColumnType type, NestedValues.OtherFields otherFields) {
-        try (JsonParser json = JsonRecords.JSON.createParser(text.toCharArray())) {
+        try (JsonParser json = JsonRecords.parsersFor(text.length()).createParser(text.toCharArray())) {
             Object value = json.nextToken() == null ? null : new NestedJson(text, json, otherFields).read(type);
             return value == null || json.nextToken() != null ? text : value;
         } catch (IOException e) {

@@ -14,6 +14,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RowTooLongException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,21 @@ public final class Projection {
         return new Projection(table, log, List.of(absent), List.of(new Field(absent.id(), absent.name(), 0, true)));
     }
 
+    /** No column, but the JSON of some parts of each of Debezium's envelopes. */
+    public static Projection ofEnvelopes(Table table, Source log, List<String> paths) {
+        return new Projection(
+                table,
+                log,
+                paths.stream()
+                        .map(path -> new Column(0, path, ColumnType.of(ColumnType.Kind.STRING), false))
+                        .toList(),
+                paths.stream()
+                        .map(path -> new Field(0, "json_text(%s)".formatted(path), 0, true))
+                        .toList(),
+                null,
+                true);
+    }
+
     /** The same columns of a log, whose readers ask before they fail on a record. */
     public Projection asking(Undecodable whether) {
         return new Projection(this, whether);
@@ -282,12 +298,27 @@ public final class Projection {
                 && fields.get(column).floatBelow().size() == 0;
     }
 
+    /** The columns that were added after a log's record was published. They are null, whatever it has in their fields. */
+    public BitSet addedAfter(int lane, long position) {
+        long[] first = firstPositions.in(lane);
+        BitSet later = new BitSet();
+        for (int i = 0; i < first.length; i++) {
+            if (position < first[i]) {
+                later.set(i);
+            }
+        }
+        return later;
+    }
+
     public int size() {
         return columns.size();
     }
 
     /** {@linkplain #fit Fits} a log's record, and adds it to a batch. */
     public void add(int lane, long position, @Nullable Object[] values, Batch.Builder batch) {
+        if (changes != null) {
+            changes.prepare(values, batch);
+        }
         fit(lane, position, values);
         for (int i = 0; i < values.length; i++) {
             if (values[i] != IN_BATCH) {

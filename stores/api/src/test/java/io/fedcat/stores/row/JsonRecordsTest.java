@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonRecordsTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"m.ts\":1,\"m\":{\"ts\":2}}", "{\"m\":{\"ts\":2},\"m.ts\":1}"})
+    void aKeyGoesBeforeItsPathUnderAFormatToo(String record) {
+        assertThat(decode(mapped("epoch_days(m.ts)", "date"), record).get(0)).hasToString("1970-01-02");
+    }
+
+    @Test
+    void readsAMapWithALongKey() {
+        Projection columns = oneColumn("map<string, int>", false);
+        Map<String, Integer> hits = Map.of("k".repeat(60_000), 1);
+
+        assertThat(decode(columns, columns.json().encode(List.of(hits))).get(0)).isEqualTo(hits);
+    }
+
     @Test
     void writesOnlyValuesThatEveryReaderTakes() {
         JsonRecords records = new JsonRecords(oneColumn("string", false));

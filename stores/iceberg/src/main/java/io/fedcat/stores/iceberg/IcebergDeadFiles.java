@@ -8,25 +8,43 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.bounded.TooLargeException;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyMemory;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .COUNT.crc32c-SUM.graves}. The catalog holds only their names. */
+/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .oID-ID.COUNT.crc32c-SUM.graves}, with the ids of their order's columns from format level 14 on. The catalog holds only their names. */
 record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements DeadFiles {
     private static final String ENDING = ".dead";
     private static final String GRAVES = ".graves";
     private static final Pattern COUNT_OF_GRAVES = Pattern.compile("\\.(\\d{1,9})\\.crc32c-");
 
+    private static final Pattern ORDER_OF_GRAVES =
+            Pattern.compile("\\.o((?:\\d{1,9}-){0,3}\\d{1,9})?\\.\\d+\\.crc32c-");
+
+    private interface Contents {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
     private interface Decoder<T> {
-        T decode(byte[] bytes) throws IOException;
+        /** It reads to the end. */
+        T decode(CheckedInputStream in) throws IOException;
     }
 
     @Override
@@ -40,21 +58,40 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     private DeadFile write(long token, DeadSet origins, String kind) {
-        DeadFile file = new DeadFile(write(token, kind, origins.encode(), ENDING), origins.size());
+        byte[] bytes = origins.encode();
+        DeadFile file = new DeadFile(write(token, kind, out -> out.write(bytes), ENDING), origins.size());
         read(file);
         return file;
     }
 
     @Override
-    public String writeGraves(long token, Graves graves) {
-        String name = write(token, "." + graves.size(), graves.encode(), GRAVES);
-        readGraves(new DeadFile(name, 0));
+    public String writeGraves(long token, Graves graves, Optional<List<Integer>> orderBy) {
+        String order = orderBy.map(ids -> ids.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", "")))
+                .orElse("");
+        String name = write(token, order + "." + graves.size(), out -> graves.write(out, orderBy.isEmpty()), GRAVES);
+        read(new DeadFile(name, 0));
         return name;
     }
 
     @Override
-    public Graves readGraves(DeadFile file) {
-        return read(pathOf(file), GRAVES, Graves::decode);
+    public void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action) {
+        read(pathOf(file), in -> {
+            Graves.read(in, orderColumns, action);
+            requireChecksum(pathOf(file), GRAVES, in);
+            return file;
+        });
+    }
+
+    @Override
+    public Optional<List<Integer>> orderOfGraves(DeadFile file) {
+        return ORDER_OF_GRAVES
+                .matcher(file.path())
+                .results()
+                .findAny()
+                .map(order -> Stream.ofNullable(order.group(1))
+                        .flatMap(ids -> Stream.of(ids.split("-", -1)))
+                        .map(Integer::valueOf)
+                        .toList());
     }
 
     @Override
@@ -63,11 +100,11 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         return count.find() ? Long.parseLong(count.group(1)) : 0;
     }
 
-    private String write(long token, String infix, byte[] bytes, String ending) {
+    private String write(long token, String infix, Contents contents, String ending) {
         admit.accept(token);
-        String path = layout.newMetadataFile(token, infix + suffixOf(MetadataChecksum.of(bytes), ending));
+        String path = layout.newMetadataFile(token, infix + suffixOf(checksumOf(contents), ending));
         try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
-            out.write(bytes);
+            contents.writeTo(out);
         } catch (IOException | RuntimeException e) {
             throw new StoreException("could not write " + path, e);
         }
@@ -77,7 +114,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     @Override
     public DeadSet read(DeadFile file) {
         if (file.holdsGraves()) {
-            readGraves(file);
+            readGraves(file, -1, (key, grave) -> {});
             return DeadSet.NONE;
         }
         DeadSet origins = read(pathOf(file));
@@ -89,17 +126,33 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     DeadSet read(String path) {
-        return read(path, ENDING, DeadSet::decode);
+        return read(path, in -> {
+            byte[] bytes = new HeapBudget(path).readAll(in);
+            requireChecksum(path, ENDING, in);
+            return DeadSet.decode(bytes);
+        });
     }
 
-    private <T> T read(String path, String ending, Decoder<T> decoder) {
-        try (InputStream in = io.newInputFile(path).newStream()) {
-            byte[] bytes = new HeapBudget(path).readAll(in);
-            if (!path.endsWith(suffixOf(MetadataChecksum.of(bytes), ending))) {
-                throw new IOException("it does not match its checksum");
-            }
-            return decoder.decode(bytes);
-        } catch (TooLargeException e) {
+    private static void requireChecksum(String path, String ending, CheckedInputStream read) throws IOException {
+        if (!path.endsWith(suffixOf((int) read.getChecksum().getValue(), ending))) {
+            throw new IOException("it does not match its checksum");
+        }
+    }
+
+    private static int checksumOf(Contents contents) {
+        try (CheckedOutputStream out = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C())) {
+            contents.writeTo(out);
+            return (int) out.getChecksum().getValue();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T read(String path, Decoder<T> decoder) {
+        try (CheckedInputStream in =
+                new CheckedInputStream(io.newInputFile(path).newStream(), new CRC32C())) {
+            return decoder.decode(in);
+        } catch (TooLargeException | KeyMemory.NoRoomForKeys e) {
             throw e;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.

@@ -5,6 +5,8 @@ import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.row.BatchColumn;
 import io.fedcat.stores.row.BytesColumn;
+import io.fedcat.stores.row.ConnectSchemas;
+import io.fedcat.stores.row.ConnectSchemas.Meaning;
 import io.fedcat.stores.row.Encoded;
 import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Projection;
@@ -27,21 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a value of Avro's is in one column. */
 final class AvroColumns {
-    /** Debezium names these where Avro has logical types. Its timestamps have no zone. */
-    private static final Map<String, Meaning> DEBEZIUM = Map.of(
-            "io.debezium.time.Date", new Meaning(ColumnType.Kind.DATE, Format.EPOCH_DAYS),
-            "io.debezium.time.Time", new Meaning(ColumnType.Kind.TIME, Format.EPOCH_MILLIS),
-            "io.debezium.time.MicroTime", new Meaning(ColumnType.Kind.TIME, Format.EPOCH_MICROS),
-            "io.debezium.time.NanoTime", new Meaning(ColumnType.Kind.TIME, Format.EPOCH_NANOS),
-            "io.debezium.time.Timestamp", new Meaning(ColumnType.Kind.TIMESTAMP, Format.EPOCH_MILLIS),
-            "io.debezium.time.MicroTimestamp", new Meaning(ColumnType.Kind.TIMESTAMP, Format.EPOCH_MICROS),
-            "io.debezium.time.NanoTimestamp", new Meaning(ColumnType.Kind.TIMESTAMP, Format.EPOCH_NANOS),
-            "io.debezium.data.VariableScaleDecimal", new Meaning(ColumnType.Kind.DECIMAL, Format.DEBEZIUM_DECIMAL));
 
     /** Kafka Connect has this one type for times with and without a zone. */
     private static final String CONNECT_TIMESTAMP = "org.apache.kafka.connect.data.Timestamp";
-
-    private record Meaning(ColumnType.Kind kind, Format format) {}
 
     /** Reads a value into a column without making an object if it can. It returns the value as {@link Projection#fit} takes it. */
     interface Shortcut {
@@ -62,9 +52,11 @@ final class AvroColumns {
     /** Likewise, for a scalar at any depth. */
     static UnaryOperator<@Nullable Object> adapter(Schema schema, ColumnType.Kind kind, Format mapped) {
         String name = nameOf(schema);
-        Meaning meaning = DEBEZIUM.get(name);
+        Meaning meaning = ConnectSchemas.meaningOf(name);
 
-        Format format = mapped == Format.PLAIN && meaning != null && meaning.kind() == kind ? meaning.format() : mapped;
+        Format format = mapped == Format.PLAIN && meaning != null && meaning.kind() == kind
+                ? meaning.format()
+                : ConnectSchemas.formatOf(name, mapped);
         boolean dropsZone = name.equals(CONNECT_TIMESTAMP) && kind == ColumnType.Kind.TIMESTAMP;
         return value -> {
             if (value == null) {
@@ -88,7 +80,7 @@ final class AvroColumns {
     }
 
     static ColumnType.@Nullable Kind kindNamedByDebezium(Schema schema) {
-        Meaning meaning = DEBEZIUM.get(nameOf(schema));
+        Meaning meaning = ConnectSchemas.meaningOf(nameOf(schema));
         return meaning == null ? null : meaning.kind();
     }
 

@@ -5,6 +5,8 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,10 @@ final class AvroRecords {
     private record Wanted(int column, @Nullable String path) {}
 
     private final Projection columns;
-    private final IdentityHashMap<Schema, Step> steps = new IdentityHashMap<>();
+
+    /** By the columns that they pass over, since those were added after the record. */
+    private final Map<BitSet, IdentityHashMap<Schema, Step>> steps = new HashMap<>();
+
     private @Nullable BinaryDecoder bytes;
 
     AvroRecords(Projection columns) {
@@ -53,7 +58,10 @@ final class AvroRecords {
         bytes = in;
         @Nullable Object[] values = outside == null ? new Object[columns.size()] : outside;
         try {
-            steps.computeIfAbsent(schema, this::ofRoot).read(in, values, batch);
+            BitSet later = columns.addedAfter(lane, position);
+            steps.computeIfAbsent(later, unseen -> new IdentityHashMap<>())
+                    .computeIfAbsent(schema, unseen -> ofRoot(schema, later))
+                    .read(in, values, batch);
             if (!in.isEnd()) {
                 throw new IOException("more follows the record");
             }
@@ -66,12 +74,14 @@ final class AvroRecords {
     }
 
     /** A bare string, say, would otherwise be a row of nulls. */
-    private Step ofRoot(Schema schema) {
+    private Step ofRoot(Schema schema, BitSet later) {
         if (schema.isUnion()) {
-            return oneOf(schema.getTypes().stream().map(this::ofRoot).toList());
+            return oneOf(schema.getTypes().stream()
+                    .map(branch -> ofRoot(branch, later))
+                    .toList());
         }
         List<Wanted> wanted = IntStream.range(0, columns.size())
-                .filter(i -> columns.logFields().get(i).part() == LogField.Part.VALUE)
+                .filter(i -> columns.logFields().get(i).part() == LogField.Part.VALUE && !later.get(i))
                 .mapToObj(i -> new Wanted(
                         i,
                         columns.logFields().get(i).path().isEmpty()

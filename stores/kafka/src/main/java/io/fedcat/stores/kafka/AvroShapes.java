@@ -6,9 +6,9 @@ import io.fedcat.model.schema.ColumnType.Kind;
 import io.fedcat.stores.propose.Shape;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 
@@ -29,13 +29,16 @@ final class AvroShapes {
     /** A union has the fields of all its records. */
     static Map<String, Shape> fieldsOf(Schema schema) {
         AvroShapes shapes = new AvroShapes();
-        return (schema.isUnion() ? schema.getTypes() : List.of(schema))
-                .stream()
-                        .filter(branch -> branch.getType() == Schema.Type.RECORD)
-                        .map(shapes::fields)
-                        .reduce(Shape::union)
-                        .orElseThrow(() ->
-                                new IllegalArgumentException("expected an Avro record; found " + schema.getName()));
+        return recordsOf(schema)
+                .map(shapes::fields)
+                .reduce(Shape::union)
+                .orElseThrow(() -> new IllegalArgumentException("expected an Avro record; found " + schema.getName()));
+    }
+
+    /** The schema if it is a record, or the records among its branches. */
+    static Stream<Schema> recordsOf(Schema schema) {
+        return (schema.isUnion() ? schema.getTypes().stream() : Stream.of(schema))
+                .filter(branch -> branch.getType() == Schema.Type.RECORD);
     }
 
     private Map<String, Shape> fields(Schema record) {

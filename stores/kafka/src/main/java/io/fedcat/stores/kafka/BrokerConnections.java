@@ -75,8 +75,10 @@ final class BrokerConnections implements AutoCloseable {
      *
      * @param whole whether it still has a record at each of its offsets
      * @param rewritten whether compaction has changed its header, and so its CRC
+     * @param epoch of the leader that stored it
+     * @param latestMs the highest of its timestamps
      */
-    record Batch(long first, long end, boolean whole, long crc, boolean rewritten) {}
+    record Batch(long first, long end, boolean whole, long crc, boolean rewritten, int epoch, long latestMs) {}
 
     BrokerConnections(AdminClientConfig config) {
         client = newClient(config, metrics, ReplyLimit.of(config.originals()).bytes());
@@ -252,7 +254,9 @@ final class BrokerConnections implements AutoCloseable {
                 batch.nextOffset(),
                 isWhole(batch),
                 batch.checksum(),
-                batch.deleteHorizonMs().isPresent());
+                batch.deleteHorizonMs().isPresent(),
+                batch.partitionLeaderEpoch(),
+                batch.maxTimestamp());
     }
 
     static boolean isWhole(RecordBatch batch) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Envelopes {
     private final Projection columns;
     private final int[] outside;
+    private final boolean readsKey;
 
     /** For a key that names no schema, and for one that does. */
     private final InKey ofPlainKey;
@@ -37,6 +38,7 @@ final class Envelopes {
     private Envelopes(Projection columns, int[] outside, WriterSchemas schemas) {
         this.columns = columns;
         this.outside = outside;
+        this.readsKey = columns.logFields().stream().anyMatch(field -> field.part() == Part.RECORD_KEY);
         IntPredicate hasPath = column -> !columns.logFields().get(column).path().isEmpty();
         IntPredicate takesBytes = column -> columns.logFields().get(column).format() == Format.BIG_ENDIAN
                 || columns.types().get(column).kind() == ColumnType.Kind.BINARY;
@@ -55,8 +57,13 @@ final class Envelopes {
     /** By column, as {@link Projection#fit} takes them. */
     @Nullable
     Object[] valuesOf(KafkaRecord record) {
+        return valuesOf(record, readsKey ? record.key() : null);
+    }
+
+    /** As if the record had this key. */
+    @Nullable
+    Object[] valuesOf(KafkaRecord record, byte @Nullable [] key) {
         @Nullable Object[] values = new Object[columns.size()];
-        byte[] key = record.key();
         for (int column : outside) {
             LogField field = columns.logFields().get(column);
             if (field.part() == Part.RECORD_TIMESTAMP) {
@@ -75,8 +82,12 @@ final class Envelopes {
         return values;
     }
 
-    /** It is false, too, if no column lies in a field of the key. */
-    boolean keyHasFields(KafkaRecord record) {
+    boolean namesASchema(KafkaRecord record, byte[] key) {
+        return ofNamedKey.decoder().namesASchema(record, key);
+    }
+
+    /** Of the key. It is false, too, if no column lies in a field of that. */
+    boolean namesASchemaWithFields(KafkaRecord record) {
         byte[] key = record.key();
         return key != null
                 && !ofPlainKey.places().isEmpty()

@@ -271,6 +271,24 @@ final class KafkaLog implements LogStore {
                 columns -> readerOf(tail.grown(), columns, prefetch(others, columns)));
     }
 
+    @Override
+    public LogTail tailInStep(LaneBounds published, List<Integer> lanes, long mostBytes) {
+        LogTail tail = tail(published, lanes, mostBytes);
+        if (tail.left() == 0 || lanes.size() == 1) {
+            return tail;
+        }
+        List<LaneRange> backlog = LogTail.of(this, published, lanes).grown();
+        List<LaneRange> ranges =
+                new BacklogCut(checks, this::positionsAt).upToOneTime(backlog, BacklogCut.positions(tail.grown()));
+        // This comes after the new marks, so that they cannot be of a log that was put back.
+        checkGrownLanes(published);
+        return new LogTail(
+                tail.identity(),
+                ranges,
+                BacklogCut.positions(backlog) - BacklogCut.positions(ranges),
+                columns -> prefetch(ranges, columns));
+    }
+
     /** Reads any part of a fetched range from the heap. */
     private Function<LaneRange, BatchReader> readerOf(
             Map<LaneRange, FetchedLane> fetched, Projection columns, Function<LaneRange, BatchReader> otherwise) {

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +54,10 @@ final class ProtobufRecords {
             Descriptor type = messageOf(file, indexes == null ? in : CodedInputStream.newInstance(indexes));
             Message message = DynamicMessage.parseFrom(type, in);
             in.checkLastTagWas(0);
+            BitSet later = columns.addedAfter(lane, position);
             for (int i = 0; i < values.length; i++) {
                 LogField field = columns.logFields().get(i);
-                if (field.part() == LogField.Part.VALUE) {
+                if (field.part() == LogField.Part.VALUE && !later.get(i)) {
                     Object found = field.path().isEmpty() ? ProtobufValues.of(message) : find(message, field.path());
                     values[i] = found == null
                             ? null

@@ -40,9 +40,7 @@ final class ProtobufValues {
             return ((List<?>) parent.getField(field))
                     .stream().map(item -> single(item, field)).toList();
         }
-        return field.hasPresence() && !parent.hasField(field) && !field.hasDefaultValue()
-                ? null
-                : single(parent.getField(field), field);
+        return field.hasPresence() && !parent.hasField(field) ? null : single(parent.getField(field), field);
     }
 
     static @Nullable Object of(Message message) {

@@ -112,15 +112,19 @@ final class RecordDecoder {
                 || SchemaName.atStartOf(bytes, 0, bytes.length) != null;
     }
 
-    /** Whether these bytes are an object, a record or a message, and not a single value. */
+    /** Whether these bytes name a schema, and are an object, a record or a message under it. */
     boolean hasFields(KafkaRecord record, byte[] bytes) {
         SchemaName inHeader = record.hasHeaders() ? nameInHeader(record) : null;
         SchemaName name = inHeader == null ? SchemaName.atStartOf(bytes, 0, bytes.length) : inHeader;
         if (name == null) {
-            return bytes.length > 0 && bytes[0] == '{';
+            return false;
         }
-        return !(schemaOf(name, record.lane(), record.offset()) instanceof WriterSchema.Avro written)
-                || written.schema().getType() == Schema.Type.RECORD;
+        WriterSchema schema = schemaOf(name, record.lane(), record.offset());
+        if (schema instanceof WriterSchema.Avro written) {
+            return AvroShapes.recordsOf(written.schema()).findAny().isPresent();
+        }
+        int start = inHeader == null ? name.length() : 0;
+        return schema instanceof WriterSchema.Protobuf || (start < bytes.length && bytes[start] == '{');
     }
 
     private WriterSchema schemaOf(SchemaName name, int lane, long position) {

@@ -36,6 +36,7 @@ final class RecordReader implements BatchReader.Filler {
             return false;
         }
         try {
+            decoder.undecodable().admit(record.lane(), record.offset());
             decoder.decode(record, batch);
         } catch (MisfitException | UnreadableRecordException e) {
             if (!decoder.undecodable().passesOver(record.lane(), record.offset(), e, record::raw)) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -256,6 +257,14 @@ final class TopicChecks {
         }
         throw errors.truncated(
                 range.lane(), range.to(), ends.length == 0 ? "that it ends at " + now.offset() : "other records there");
+    }
+
+    /** By lane, the stored batch that holds each range's last offset. */
+    Map<Integer, Batch> lastBatches(List<LaneRange> ranges) {
+        return retrying(() -> lastBatches(
+                requireSameTopic(),
+                ranges.stream().collect(Collectors.toMap(LaneRange::lane, LaneRange::to)),
+                lane -> Optional.empty()));
     }
 
     /** By lane, the stored batch that holds the offset before an end. A lane in which that is trimmed has none. */

@@ -8,7 +8,16 @@ import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.UnreadableRecordException;
@@ -26,6 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
@@ -165,6 +175,48 @@ class RecordDecoderTest {
     }
 
     @Test
+    void anOptionalProtobufFieldThatWasNotSentIsNullWhateverItsDefault() throws IOException {
+        registerProtobuf(
+                "syntax: \"proto2\" message_type {name: \"M\" field {name: \"v\" number: 1 type: TYPE_INT64 default_value: \"7\"}}");
+
+        assertThat(readProtobuf("", "v", "long")).isNull();
+    }
+
+    @Test
+    void aFieldIsNotConvertedForAColumnThatWasAddedAfterItsRecord() throws IOException {
+        registerProtobuf("""
+        syntax: "proto3" dependency: "google/type/date.proto"
+        message_type {name: "M" field {name: "v" number: 1 type_name: ".google.type.Date"}}""");
+        register("/schemas/ids/84", Map.of("schema", """
+        {"type": "record", "name": "R", "fields": [{"name": "v", "type": {"type": "string", "logicalType": "uuid"}}]}"""));
+        Source log = new Source(
+                "log",
+                SourceKind.LOG,
+                "/log",
+                0,
+                List.of(new Field(1, "v", 1, false)),
+                LaneBounds.NONE,
+                MarkChain.NONE.plus(Set.of(1), LaneVector.of(1)));
+        Column added = new Column(1, "v", ColumnType.parse("string"), false);
+        Projection columns = Projection.all(
+                new Table(
+                        TableName.parse("a.b"),
+                        1,
+                        1,
+                        new io.fedcat.model.schema.Schema(1, List.of(added)),
+                        List.of(log)),
+                log);
+        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+
+        for (byte[] value :
+                List.of(join(id(83), HexFormat.of().parseHex("000a020863")), join(id(84), new byte[] {0}))) {
+            assertThat(AvroRecordsTest.decode(decoder, columns, AvroRecordsTest.at(0, 0, value))
+                            .get(0))
+                    .isNull();
+        }
+    }
+
+    @Test
     void aServerThatLagsMakesNoSchemaUnknown() {
         assertThat(new WriterSchemas(Map.of("schema.registry.url", url() + "/lagging, " + url()))
                         .registered(new SchemaName.Id(4)))
@@ -285,12 +337,19 @@ class RecordDecoderTest {
     /** Reads a message whose one field, {@code v}, is of a type that its schema imports without a reference. */
     private @Nullable Object readProtobuf(String file, String typeName, String hex, String field, String type)
             throws IOException {
-        byte[] schema = TextFormat.parse("""
-                syntax: "proto3" dependency: "%s.proto" message_type {name: "M" field {name: "v" number: 1 type_name: ".%s"}}""".formatted(file, typeName), FileDescriptorProto.class)
-                .toByteArray();
+        registerProtobuf("""
+        syntax: "proto3" dependency: "%s.proto" message_type {name: "M" field {name: "v" number: 1 type_name: ".%s"}}""".formatted(file, typeName));
+        return readProtobuf(hex, field, type);
+    }
+
+    private void registerProtobuf(String descriptor) throws IOException {
+        byte[] schema = TextFormat.parse(descriptor, FileDescriptorProto.class).toByteArray();
         register(
                 "/schemas/ids/83",
                 Map.of("schemaType", "PROTOBUF", "schema", Base64.getEncoder().encodeToString(schema)));
+    }
+
+    private @Nullable Object readProtobuf(String hex, String field, String type) {
         return TopicSamplerTest.read(
                 new WriterSchemas(Map.of("schema.registry.url", url())),
                 AvroRecordsTest.at(0, 0, join(id(83), HexFormat.of().parseHex("00" + hex))),

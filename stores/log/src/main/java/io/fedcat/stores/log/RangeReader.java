@@ -56,6 +56,7 @@ final class RangeReader implements BatchReader.Filler {
             ByteBuffer record = records.peek();
             // Decoded before moving on, so that a record that does not fit cannot be skipped by asking again.
             try {
+                undecodable.admit(range.lane(), position);
                 format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
             } catch (MisfitException e) {
                 if (!undecodable.passesOver(range.lane(), position, e, () -> copyOf(record))) {

@@ -44,27 +44,36 @@ public final class ChangeStream implements Write {
 
     private void apply(Event event, Sighting seen, State next) {
         long id = event.cells.id();
-        Long order = event.order;
-        Long held = next.orderOf(id);
-        Map<String, Object> row = next.byName(next.rows().getOrDefault(id, Map.of()));
-        boolean isBack = held == null
-                && lanes.values().stream().flatMap(List::stream).anyMatch(any -> any.cells.areShownBy(row));
         // After a restore the lanes may come in another order. A record that loses then has been taken in all the same.
         next.statuses().add(String.valueOf(event.cells.values().get(Column.STATUS)));
-        if (order != null
-                && ((!isBack && order <= next.graves().getOrDefault(id, 0L)) || (held != null && order < held))) {
+        if (!counts(event, next)) {
             return;
         }
-        if (event.deletes) {
-            next.bury(id, order);
-            next.rows().remove(id);
-        } else if (order == null
-                || !order.equals(held)
-                || event.cells.areShownBy(next.byName(next.rows().getOrDefault(id, Map.of())))) {
-            // No two events share an order. So on a tie the row is this event's already, or a statement's update of it,
-            // which stays.
-            next.rows().remove(id);
+        next.rows().remove(id);
+        if (!event.deletes) {
             next.write(event.cells, seen.rows().getOrDefault(id, Map.of()));
+        } else if (event.order != null) {
+            next.bury(id, event.order);
         }
+    }
+
+    /** Promises 13.3 and 13.8. No two events share an order, so one that ties is a replay. */
+    private boolean counts(Event event, State table) {
+        long id = event.cells.id();
+        if (event.deletes && event.order == null) {
+            return true;
+        }
+        long order = State.rank(event.order);
+        if (table.graves().containsKey(id) && order <= table.graves().get(id)) {
+            return false;
+        }
+        if (!table.rows().containsKey(id)) {
+            return true;
+        }
+        Map<String, Object> row = table.byName(table.rows().get(id));
+        long held = State.rank(table.orderOf(id));
+        return order > held
+                || (order == held
+                        && lanes.values().stream().flatMap(List::stream).anyMatch(any -> any.cells.areShownBy(row)));
     }
 }

@@ -41,12 +41,17 @@ public final class Corrections implements Write {
             if (found == null && !seen.isWhole()) {
                 next.doubtful().add(edit.id());
             } else if (found == null && edit.values().isEmpty()) {
-                next.bury(edit.id(), next.orderOf(edit.id()));
+                Long order = next.orderOf(edit.id());
                 if (next.rows().remove(edit.id()) != null) {
+                    next.bury(edit.id(), order);
                     applied.add(edit.id());
                 }
             } else if (found != null && edit.areShownBy(found) && next.rows().containsKey(edit.id())) {
+                Long order = next.orderOf(edit.id());
                 next.write(edit, found);
+                if (State.rank(next.orderOf(edit.id())) < State.rank(order)) {
+                    next.bury(edit.id(), order);
+                }
                 applied.add(edit.id());
             }
         }

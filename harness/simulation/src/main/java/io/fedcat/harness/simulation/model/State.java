@@ -56,10 +56,13 @@ public record State(
         return (Long) byName(rows.getOrDefault(id, Map.of())).get(Column.ORDER);
     }
 
+    /** A null ranks below every order. */
+    static long rank(@Nullable Long order) {
+        return order == null ? Long.MIN_VALUE : order;
+    }
+
     void bury(long id, @Nullable Long order) {
-        if (order != null) {
-            graves.merge(id, order, Math::max);
-        }
+        graves.merge(id, rank(order), Math::max);
     }
 
     void write(Cells cells, Map<String, Object> seen) {

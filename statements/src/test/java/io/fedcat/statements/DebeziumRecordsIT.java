@@ -1,0 +1,182 @@
+package io.fedcat.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Records in the shapes that Debezium gives them, on a local log. ChangeStreamsLongIT has the real connector. */
+class DebeziumRecordsIT extends KeyedTables {
+    private static final String LEFT_OUT = "'__debezium_unavailable_value'";
+
+    @BeforeEach
+    void createTheTable() {
+        create(DEBEZIUM);
+    }
+
+    @Test
+    void aPlaceholderIsFoundWhateverTheColumnsTypeAndFormat() {
+        add("scan", "string");
+        add("quoted", "string");
+        add("details", "struct<note: string>");
+        alter(new SchemaEdit.Remap("quoted", "log", "json_text(after.quoted)"));
+        send(change("c", 10, "'id':1,'status':'a','scan':'AQI=','quoted':'q','details':'{\\'note\\':\\'n\\'}'"));
+        send(change(
+                "u",
+                20,
+                "'id':1,'status':'b','scan':'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==','quoted':%1$s,'details':%1$s"
+                        .formatted(LEFT_OUT)));
+        moveAndFold();
+        assertThat(query("SELECT concat_ws(' ', status, scan, quoted, details.note) FROM @"))
+                .containsExactly("b AQI= \"q\" n");
+        assertVerified();
+    }
+
+    @Test
+    void aChangeOfKeyKeepsItsLongValueOrStopsItsLane() {
+        send(change("c", 10, "'id':1,'status':'long'"));
+        append(1, List.of(change("d", 20, "'id':1")));
+        send(change("c", 20, "'id':2,'status':" + LEFT_OUT));
+        assertThat(rows()).containsExactly("2:long");
+
+        send(change("c", 30, "'id':3,'status':" + LEFT_OUT));
+        assertThat(query("SELECT id FROM @")).containsExactly("2");
+        assertThat(publisher.obstacle().orElseThrow()).contains("REPLICA IDENTITY FULL");
+    }
+
+    @Test
+    void aCompletedRowLosesATieToALaterRecord() {
+        send(change("c", 10, "'id':1,'status':'long'"), change("u", 20, "'id':1,'status':" + LEFT_OUT));
+        send(change("u", 20, "'id':1,'status':'later'"));
+        assertThat(rows()).containsExactly("1:later");
+    }
+
+    @Test
+    void aNullForALongArrayIsBelievedOnlyBesideTheEarlierRow() {
+        add("marks", "list<double>");
+        setAsideBadRecords();
+        String marks = "'marks':" + Collections.nCopies(600, 0.5);
+        send(
+                change("c", 10, "'id':1," + marks),
+                change("c", 11, "'id':2," + marks),
+                change("c", 12, "'id':3,'marks':[1]"));
+        send(
+                change("u", 20, "'id':1,'marks':null"),
+                change("u", 21, "'id':1,'marks':null"),
+                change("u", 22, "'id':2,'marks':null").replace("\"before\":null", "\"before\":{\"id\":2}"),
+                change("u", 23, "'id':3,'marks':null"));
+        send(change("u", 30, "'id':1,'marks':null"));
+        assertThat(query("SELECT len(marks) FROM @ ORDER BY id")).containsExactly("600", "null", "null");
+        assertThat(table().edits().setAside()).isEqualTo(3);
+    }
+
+    @Test
+    void aBadRecordNeitherStopsACompletionNorLetsAStaleRowComplete() {
+        add("due", "date");
+        setAsideBadRecords();
+        send(change("c", 10, "'id':1,'status':'old'"), change("c", 11, "'id':2,'status':'kept'"));
+        send(change("u", 20, "'id':1,'status':'new','due':'infinity'"), change("u", 21, "'id':2,'status':" + LEFT_OUT));
+        publisher.close();
+        send(change("u", 30, "'id':1,'status':" + LEFT_OUT));
+        assertThat(query("SELECT seq || status FROM @ ORDER BY id")).containsExactly("10old", "21kept");
+
+        send(change("u", 40, "'id':1,'status':'whole'"), change("u", 50, "'id':1,'status':" + LEFT_OUT));
+        assertThat(query("SELECT seq || status FROM @ ORDER BY id")).containsExactly("50whole", "21kept");
+    }
+
+    @Test
+    void aTruncationTakesTheEarlierRowsOfEveryLaneAndOutlastsAReplay() {
+        send(change("r", 5, "'id':1,'status':'old'"), change("c", 10, "'id':2,'status':'old'"));
+        moveAndFold();
+        for (int replay = 0; replay < 2; replay++) {
+            append(1, List.of(change("t", 20, "")));
+            send(change("c", 30, "'id':4,'status':'new'"), change("r", 40, "'id':5,'status':'new'"));
+            publisher.close();
+            send(change("r", 5, "'id':1,'status':'old'"), change("c", 15, "'id':3,'status':'late'"));
+            assertThat(rows()).containsExactly("4:new", "5:new");
+        }
+        assertVerified();
+    }
+
+    @Test
+    void shiftingDeferredKeysKeepsEveryRow() {
+        send(
+                change("c", 1, "'id':1,'status':'a'"),
+                change("c", 2, "'id':2,'status':'b'"),
+                change("c", 3, "'id':3,'status':'c'"));
+        for (int replay = 0; replay < 2; replay++) {
+            send(change("d", 10, "'id':1,'status':'a'"), change("c", 10, "'id':2,'status':'a'"));
+            send(
+                    change("d", 11, "'id':2,'status':'b'"),
+                    change("c", 11, "'id':3,'status':'b'"),
+                    change("d", 12, "'id':3,'status':'c'"),
+                    change("c", 12, "'id':4,'status':'c'"));
+            assertThat(rows()).containsExactly("2:a", "3:b", "4:c");
+        }
+        send(change("d", 13, "'id':2,'status':'a'"), change("d", 20, "'id':3,'status':'b'"));
+        assertThat(rows()).containsExactly("4:c");
+        assertThat(table().edits().setAside()).isZero();
+    }
+
+    @Test
+    void aReplayedInsertOfTheDeletesOwnTransactionAddsNoRow() {
+        String insert = committedAfter(50, envelope("c", 1, 10, "brief"));
+        send(insert, committedAfter(50, envelope("d", 1, 20, "")));
+        send(insert);
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void aReplayedSnapshotUndoesNoChange() {
+        String[] snapshot = IntStream.rangeClosed(1, 4)
+                .mapToObj(id -> envelope("r", id, 10, "old"))
+                .toArray(String[]::new);
+        send(snapshot);
+        sql("UPDATE @ SET status = 'mended' WHERE id = 1");
+        sql("DELETE FROM @ WHERE id = 2");
+        send(envelope("u", 3, 20, "new"), envelope("d", 4, 21, ""));
+        send(snapshot);
+        assertThat(rows()).containsExactly("1:mended", "3:new");
+
+        send(envelope("r", 3, 30, "later"), envelope("r", 4, 30, "later"));
+        assertThat(rows()).containsExactly("1:mended", "3:later", "4:later");
+    }
+
+    @Test
+    void aRecordsOwnSchemaTellsItsScaleAndUnit() {
+        add("total", "decimal(12,2)");
+        add("placed", "timestamp");
+        alter(new SchemaEdit.Remap("total", "log", "debezium_decimal(after.total)"));
+        alter(new SchemaEdit.Remap("placed", "log", "epoch_micros(after.placed)"));
+        send("""
+{"schema": {"fields": [{"field": "after", "fields": [
+  {"field": "total", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "4"}},
+  {"field": "placed", "name": "io.debezium.time.Timestamp"}]}]}, "payload": %s}""".formatted(change("c", 10, "'id':1,'total':'AeII','placed':1799143200000")));
+        assertThat(query("SELECT total || ' ' || placed FROM @")).containsExactly("12.34 2027-01-05 10:00:00");
+    }
+
+    @Test
+    void aPathThroughThePayloadHidesNoOtherColumn() {
+        add("kind", "string");
+        alter(new SchemaEdit.Remap("kind", "log", "payload.op"));
+        send("{\"schema\":{},\"payload\":%s}".formatted(change("c", 10, "'id':1,'status':'a'")));
+        assertThat(query("SELECT concat(id, status, seq, kind) FROM @")).containsExactly("1a10c");
+    }
+
+    private void add(String column, String type) {
+        alter(new SchemaEdit.Add(column, ColumnType.parse(type)));
+    }
+
+    /** Each ten positions are one transaction. */
+    private static String change(String op, int lsn, String fields) {
+        String row = op.equals("t") ? null : "{" + fields + "}";
+        return "{'before':%s,'after':%s,'source':{'sequence':'[\\'%s\\',\\'%4$s\\']','lsn':%4$s},'op':'%5$s'}"
+                .formatted(op.equals("d") ? row : null, op.equals("d") ? null : row, lsn / 10 * 10, lsn, op)
+                .replace('\'', '"');
+    }
+}

@@ -1,0 +1,43 @@
+package io.fedcat.stores.key;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadFiles;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** The files of graves that a table lists. Those of another order than its present one stay listed, but do not count. */
+public record GraveFiles(DeadFiles store, Table table) {
+    public static GraveFiles of(Stores stores, Table table) {
+        return new GraveFiles(
+                stores.files(table, table.editStore().orElseThrow()).deadFiles(), table);
+    }
+
+    /** The ids of the columns of the table's order. */
+    public List<Integer> orderBy() {
+        return table.schema().orderColumns().stream().map(Column::id).toList();
+    }
+
+    /** The oldest first. One that does not name its order has the table's. */
+    public List<DeadFile> inForce() {
+        return table.edits().ofGraves().stream()
+                .filter(file -> store.orderOfGraves(file)
+                        .map(orderBy()::equals)
+                        .orElse(!orderBy().isEmpty()))
+                .toList();
+    }
+
+    public void read(DeadFile file, BiConsumer<Key, Grave> action) {
+        store.readGraves(file, orderBy().size(), action);
+    }
+
+    /** The graves of some files, and then these later ones. */
+    public Graves before(Graves later, List<DeadFile> files) {
+        Graves all = Graves.of(table.schema());
+        files.forEach(file -> read(file, all::add));
+        later.forEach(all::add);
+        return all;
+    }
+}

@@ -1,0 +1,38 @@
+package io.fedcat.stores.key;
+
+/** A rare fact about a key, with an order. It is kept among the graves, under a key that is derived from its own. */
+public enum Mark {
+    /** The table's last truncation, under the key {@link #TABLE}. */
+    TRUNCATED(1),
+    /** The key's latest row that was set aside. No older one can complete an update. */
+    MISSED(2),
+    /** What the transaction of the key's delete committed after, if that is above the delete. */
+    DELETED_AFTER(3),
+    /** An insert that gave the source a second row of the key, in one transaction. */
+    DOUBLED(4),
+    /** The delete that left it one of them. */
+    UNDOUBLED(5),
+    /** The key looks like JSON, and a tombstone had it as bare text. */
+    BARE(6),
+    /** The key looks like JSON, and its producer does not send it as bare text. */
+    WRAPPED(7);
+
+    public static final Key TABLE = new Key(0, 0);
+
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    private final int number;
+
+    Mark(int number) {
+        this.number = number;
+    }
+
+    public Key of(Key key) {
+        return of(key, Order.NONE);
+    }
+
+    /** Files hold the result, so it must never change. */
+    public Key of(Key key, Order transaction) {
+        return new Key(key.high() + number * SPREAD, key.low() + transaction.first() * SPREAD);
+    }
+}

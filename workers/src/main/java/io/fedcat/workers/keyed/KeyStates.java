@@ -1,0 +1,120 @@
+package io.fedcat.workers.keyed;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Grave;
+import io.fedcat.stores.key.GraveMap;
+import io.fedcat.stores.key.Graves;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyMap;
+import io.fedcat.stores.key.Mark;
+import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Version;
+import io.fedcat.stores.row.Origin;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Each key's row, grave and marks, as a cut has them and some records have changed them since. */
+final class KeyStates {
+    private final KeyIndex index;
+    private final KeyMap rows;
+    private final GraveMap gravesByKey;
+    private final Graves graves;
+    private final DeadSet.Builder killed = new DeadSet.Builder();
+    private final DeadSet.Builder restored = new DeadSet.Builder();
+    private DeadSet truncated = DeadSet.NONE;
+
+    KeyStates(Schema schema, KeyIndex index) {
+        this.index = index;
+        this.rows = new KeyMap(schema.orderColumns().size());
+        this.gravesByKey = new GraveMap(new KeyMap(schema.orderColumns().size()));
+        this.graves = Graves.of(schema);
+    }
+
+    void prefetch(List<Key> keys) {
+        index.prefetch(keys);
+        rows.prefetch(keys);
+    }
+
+    @Nullable
+    Version row(Key key) {
+        Version own = rows.get(key);
+        Version row = own == null ? index.liveRow(key) : own;
+        return row == null || row.isDeleted() || (!truncated.isEmpty() && truncated.contains(row.origin()))
+                ? null
+                : row;
+    }
+
+    /** @param row the key's {@link #row}, which dies */
+    void replace(Key key, @Nullable Version row, Version next) {
+        if (row != null) {
+            killed.add(row.origin());
+        }
+        rows.put(key, next);
+    }
+
+    /** Gives a key its published row back, in place of a record of the same order. */
+    void restore(Key key, Version record, Origin published) {
+        replace(key, record, new Version(published, record.order()));
+        restored.add(published);
+    }
+
+    void kill(String log, int lane, long from, long to) {
+        if (from < to) {
+            killed.add(log, LaneRange.of(lane, from, to));
+        }
+    }
+
+    void killAll(Predicate<Version> dies) {
+        DeadSet.Builder dying = new DeadSet.Builder();
+        BiConsumer<Key, Version> judge = (key, row) -> {
+            if (!row.isDeleted() && dies.test(row)) {
+                dying.add(row.origin());
+            }
+        };
+        index.forEachRow(judge);
+        rows.forEach(judge);
+        truncated = truncated.plus(dying.build());
+    }
+
+    @Nullable
+    Grave grave(Key key) {
+        Grave earlier = index.grave(key);
+        Grave own = gravesByKey.get(key);
+        return own == null ? earlier : earlier == null ? own : earlier.then(own);
+    }
+
+    void bury(Key key, Grave grave) {
+        gravesByKey.bury(key, grave);
+        graves.add(key, grave);
+    }
+
+    /** @param marked as a {@link Mark} derives it */
+    void mark(Key marked, Order order) {
+        bury(marked, new Grave(Grave.Kind.MARK, order));
+    }
+
+    /** The highest order that it was marked with. */
+    Optional<Order> markOf(Key marked) {
+        return Optional.ofNullable(grave(marked)).map(Grave::order);
+    }
+
+    /** The versions that the records have left. */
+    KeyMap rows() {
+        return rows;
+    }
+
+    /** Likewise, the graves and marks. */
+    Graves graves() {
+        return graves;
+    }
+
+    /** What they have killed that was not dead. Nothing can be killed afterwards. */
+    DeadSet killed() {
+        return killed.build().plus(truncated).minus(restored.build()).minus(index.dead());
+    }
+}

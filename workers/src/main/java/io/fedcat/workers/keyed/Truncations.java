@@ -1,0 +1,71 @@
+package io.fedcat.workers.keyed;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.key.Mark;
+import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Precedence;
+import io.fedcat.stores.key.Version;
+import io.fedcat.stores.row.Origin;
+
+/** Debezium sends a truncation to one lane. It kills the rows below its order, and outdates the records below it that other lanes still bring. */
+final class Truncations {
+    private final Source log;
+    private final KeyStates states;
+    private final LaneValues<Order> placesOfSnapshots;
+    private Order last;
+
+    Truncations(Source log, KeyStates states) {
+        this.log = log;
+        this.states = states;
+        this.placesOfSnapshots = new LaneValues<>(log.name());
+        this.last = states.markOf(Mark.TRUNCATED.of(Mark.TABLE)).orElse(Order.NONE);
+    }
+
+    boolean outdate(Precedence.Change change) {
+        Order place = change.order().isKnown() ? change.order() : change.after();
+        return place.isKnown() && last.isAbove(place);
+    }
+
+    /** A snapshot's row has no order to show that it came after a truncation. */
+    void noteSnapshot(Origin record, Order place) {
+        placesOfSnapshots.put(record, place);
+    }
+
+    void apply(Version truncation) {
+        Order order = truncation.order();
+        Origin at = truncation.origin();
+        if (!order.isKnown()) {
+            requireOneLane(at);
+            states.killAll(row -> true);
+        } else if (!last.isAbove(order)) {
+            boolean isNew = order.isAbove(last);
+            states.killAll(row -> row.order().tiesWith(order)
+                    ? precedes(row.origin(), at, isNew)
+                    : isNew
+                            && order.isAbove(row.order())
+                            && (row.order().isKnown() || !placesOfSnapshots.isAbove(row.origin(), order)));
+            states.mark(Mark.TRUNCATED.of(Mark.TABLE), order);
+            last = order;
+        }
+    }
+
+    /** Of a row that ties with it. One in another lane may have come after it, and stays. */
+    private boolean precedes(Origin row, Origin truncation, boolean isNew) {
+        return row.source().equals(log.name())
+                ? row.lane() == truncation.lane()
+                : isNew && log.lanes().count() == 1;
+    }
+
+    private void requireOneLane(Origin at) {
+        if (log.lanes().count() > 1) {
+            throw new UnreadableRecordException(
+                    at.lane(),
+                    at.position(),
+                    new StoreException(
+                            "expected a truncation to have an order, which tells the other lanes' earlier rows from their later ones; found none."
+                                    + " Map a column to the source's position, such as source.lsn, and name it in 'fedcat table upsert --order-by'"));
+        }
+    }
+}
