@@ -37,3 +37,4 @@ pq.write_table(pa.table({"tags": [[1]]}), HERE / "nested.parquet")
 pq.write_table(pa.table([[1], [2]], names=["id", "id"]), HERE / "twice.parquet")
 pq.write_table(pa.table({"text": ["undamaged"]}), HERE / "checked.parquet", compression="none", use_dictionary=False,
                write_statistics=False, write_page_checksum=True)
+pq.write_table(pa.table({"fee": [Decimal("1.50"), None]}), HERE / "split.parquet", use_dictionary=False, use_byte_stream_split=True)

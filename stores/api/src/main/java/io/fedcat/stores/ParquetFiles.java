@@ -47,6 +47,9 @@ public interface ParquetFiles {
 
         List<Group> all();
 
+        /** Whether it has an encoding that {@link ParquetFiles#read} lacks, so that only its groups can be read. */
+        boolean hasRareEncoding();
+
         /**
          * @param places for each of the {@link #names}, its place among the types, or -1 to leave it out
          * @param fitting is given values as {@link ParquetFiles#read} has them, unless they plainly fit

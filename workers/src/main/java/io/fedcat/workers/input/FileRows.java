@@ -104,7 +104,8 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
             ParquetFiles.Groups groups = parquet.open(file.path());
             // Its rows leave their nulls out.
             given.keySet().removeIf(name -> groups.names().stream().anyMatch(name::equalsIgnoreCase));
-            own = typed(parquet.read(file.path()), groups);
+            own = typed(
+                    groups.hasRareEncoding() ? FittedGroups.rowsOf(groups, schema) : parquet.read(file.path()), groups);
         } else {
             own = text(file.path(), format);
         }

@@ -144,6 +144,16 @@ class ParquetInputTest {
         assertThatThrownBy(() -> read(dir)).hasMessageContaining("c.csv to be a Parquet file");
     }
 
+    @Test
+    void decimalsInSplitStreamsAreRead() throws IOException {
+        Schema schema = schema("fee:decimal(9,2)");
+        try (FileRows input = FileRows.ofParquet(sample("split"), schema)) {
+            assertThat(new ColumnValues(schema).row(input.next())).containsExactly(new BigDecimal("1.50"));
+            assertThat(input.next()).isEmpty();
+            assertThat(input.hasNext()).isFalse();
+        }
+    }
+
     private static Path sample(String name) {
         return SAMPLES.resolve(name + ".parquet");
     }

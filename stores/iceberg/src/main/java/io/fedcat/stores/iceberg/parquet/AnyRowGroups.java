@@ -29,9 +29,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +81,15 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
                     .forEach(pair -> keys.put(pair.getKey(), pair.isSetValue() ? pair.getValue() : ""));
         }
         return keys;
+    }
+
+    @Override
+    public boolean hasRareEncoding() {
+        return footer.getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .map(ColumnChunk::getMeta_data)
+                .anyMatch(chunk -> chunk.getType() == Type.FIXED_LEN_BYTE_ARRAY
+                        && chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT));
     }
 
     @Override
