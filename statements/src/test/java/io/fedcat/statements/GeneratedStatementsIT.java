@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Statements that are put together from awkward parts must leave the rows that DuckDB leaves, and be refused where DuckDB refuses them. */
@@ -229,6 +230,23 @@ class GeneratedStatementsIT {
                 .containsExactly(true);
         statements.execute("INSERT INTO n.t (n) SELECT page.n FROM " + page);
         assertThat(query("SELECT [min(n), max(n)] FROM n.t")).containsExactly(List.of(500_000L, 599_999L));
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aListOfTheGreatestDepthIsWrittenAndRead() {
+        ColumnSpec deep = new ColumnSpec("v", ColumnType.parse("list<".repeat(32) + "int" + ">".repeat(32)), false);
+        SourceSpec files = SourceSpec.files("files", dir.resolve("deep").toString());
+        client.submit(Commit.of("ana", new CreateTable(TableName.parse("n.deep"), List.of(deep), List.of(files))))
+                .join()
+                .orThrow();
+        String value = "[".repeat(32) + 1 + "]".repeat(32);
+
+        statements.execute("INSERT INTO n.deep VALUES ('%s')".formatted(value));
+        statements.execute("UPDATE n.deep SET v = v");
+
+        assertThat(query("SELECT v::varchar FROM n.deep")).containsExactly(value);
+        assertThat(query("FROM n.deep").get(0)).hasToString(value);
     }
 
     private void compare(String sql) throws SQLException {

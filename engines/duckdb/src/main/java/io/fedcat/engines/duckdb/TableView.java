@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -32,6 +34,9 @@ record TableView(
     /** Stands for a column that the query was found not to need. */
     static final String MISREAD = "error('the plan of this query was misread')";
 
+    /** The time of DuckDB's own reader doubles with each list or map that lies in another. */
+    private static final int MOST_LISTS = 8;
+
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(
             Stores stores,
@@ -44,7 +49,8 @@ record TableView(
             Phases phases) {
         phases.end("cache index");
         TableScan scan = need.scan();
-        long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
+        boolean isDeep = scan.columns().stream().anyMatch(column -> listsIn(column.type()) > MOST_LISTS);
+        long most = need.mayStopEarly() || isDeep ? 0 : options.mostListedFiles();
         CachedFiles.forgetReplaced(scan.table(), cover);
         RecentRows recent = new RecentRows(stores, scan.table(), cover);
         List<Split> lanes = new ArrayList<>(recent.splits());
@@ -79,6 +85,15 @@ record TableView(
                 counted,
                 need.testedForNull(),
                 readers);
+    }
+
+    private static int listsIn(ColumnType type) {
+        int own = type instanceof NestedType.ListOf || type instanceof NestedType.MapOf ? 1 : 0;
+        return own
+                + type.children().stream()
+                        .mapToInt(child -> listsIn(child.type()))
+                        .max()
+                        .orElse(0);
     }
 
     /** For the log. */
