@@ -33,12 +33,16 @@
         <include>*/README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>harness/*/*.md</include>
         <include>journal/**</include>
         <include>python/*.*</include>
         <include>python/fedcat/*.py</include>
         <include>release/alerts.yaml</include>
         <include>release/fedcat.service</include>
         <include>release/kubernetes/chart/**</include>
+        <include>workloads/*.md</include>
+        <include>workloads/*.json</include>
+        <include>workloads/range/**</include>
       </includes>
     </fileSet>
   </fileSets>

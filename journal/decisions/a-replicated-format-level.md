@@ -25,7 +25,7 @@ which lost history and pins, and [once lost writes](../bugs/recovery/an-upgrade-
 Elections and the read barrier are unchanged: an old node can confirm no read past the switch, because it never applies that entry.
 
 **Evidence.** `StoredSamplesTest` replays some 1,300 entries that `3e28f9b0` logged under torture's load, and gets its running hash and its snapshot, byte for byte.
-[The runs between real builds](../../harness/upgrade) cover the rest.
+The runs between real builds (`harness/upgrade`) cover the rest.
 
 **Limits.** No table needs level 12 for a client unless `Table.level()` says so, and history and schema lists are not guarded. Workers of the old release may run after the switch, and the catalog cannot see them.
 The samples have local stores only. They lie at a fixed path, since manifests name absolute paths.

@@ -93,7 +93,7 @@ faults under `faults_skipped`.
 
 ## Each promise, and its check
 
-The checks are in [`harness/torture`](../../harness/torture/src/main/java/io/fedcat/harness/torture). Before a run
+The checks are in `harness/torture/src/main/java/io/fedcat/harness/torture`. Before a run
 ends, every request is retried until it has an outcome, so the judge knows every commit. A run of 30 seconds is part of
 `./mvnw verify`.
 
@@ -283,7 +283,7 @@ A failed scan is one that met a file which the run had harmed. [The journal](cac
 
 ## Can the check fail?
 
-[`harness/planted-bugs/run`](../../harness/planted-bugs) plants each of its bugs in a scratch copy of the tree, tortures that, and
+`harness/planted-bugs/run` (`harness/planted-bugs`) plants each of its bugs in a scratch copy of the tree, tortures that, and
 demands a violation of a promise that the bug is known to break. At 7ca8048, one run of each gave this:
 
 | Planted bug | Reported under |
@@ -339,7 +339,7 @@ Nothing checks these:
 
 ## The same answers everywhere
 
-[`DifferentialLongIT`](../../harness/engines/src/test/java/io/fedcat/harness/engines/differential) generates rows of every type, with
+`DifferentialLongIT` (`harness/engines/src/test/java/io/fedcat/harness/engines/differential`) generates rows of every type, with
 extremes and nulls, and queries with filters, aggregates, limits and joins. It takes five tables through every kind of hand-off, a fold, a
 compaction, corrections, every kind of schema change and collection. After each step, `fedcat sql`, Spark and Trino must each give the
 answers of a model that reads no store. A pinned version must give its old answers after a collection.
@@ -559,12 +559,12 @@ One later commit changed the code, to fix N250. No check ran on it.
 
 ## Other checks
 
-- **The gate, in simulation.** [`server/…/simulation`](../../server/src/test/java/io/fedcat/server/simulation) puts a small Raft
+- **The gate, in simulation.** `server/…/simulation` (`server/src/test/java/io/fedcat/server/simulation`) puts a small Raft
   around the real gate, recovery and read rounds. Every build makes seeded walks with kills, power losses, old and empty disks
   and changes of the voters. It has no snapshots and no pre-votes. [The journal](../decisions/testing-the-gate.md) has more.
 - **Syncs.** `SyncsLongIT` runs voters under strace. With slow syncs on a majority, no commit may be saved sooner than they take.
   A voter that fills an empty disk must sync every file before it renames it, and every file and directory that it keeps.
-- **Fuzzing.** [`harness/fuzz`](../../harness/fuzz) has Jazzer targets for HTTP, the call stream, the peer port, Raft messages,
+- **Fuzzing.** `harness/fuzz` has Jazzer targets for HTTP, the call stream, the peer port, Raft messages,
   the state machine and snapshots. Every build replays their seeds. It also checks, with hostile texts and damaged binary requests, that whatever is accepted
   comes back the same from the log, a snapshot, a backup and a cut. And `harness/fuzz/run 5m` looks for more.
 
