@@ -5,7 +5,8 @@ info:
   summary: A transactional federated table catalog.
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
-    Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node` and `/v1/nodes`. A node that reaches no
+    Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node`, `/v1/nodes`, a table's `activity`
+    and the pools' reports in `/v1/health`, which tell what one node believes. A node that reaches no
     majority answers 503 within 2 seconds. `promises.md` states exactly what each answer promises.
 
     Input is strict: any encoding but UTF-8, an unknown or repeated key, a missing one, or a fraction in place of an integer is `malformed`.
