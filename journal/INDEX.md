@@ -58,6 +58,7 @@
 | [Types are a sealed tree, and columns are scalar](decisions/type-tree.md) | 2027-01-08 | in use |  |
 | [What a cold cut costs](decisions/what-a-cold-cut-costs.md) | 2027-01-08 | in use |  |
 | [Why a million writers stalled](decisions/a-million-writers.md) | 2027-01-08 | in use |  |
+| [Origins name their author, and a name belongs to one log](decisions/authors-and-names.md) | 2027-01-09 | decided |  |
 
 ## Decisions: changing rows
 
@@ -69,6 +70,7 @@
 | [Keyed tables in stock Trino, against Flink's upserts](decisions/keyed-tables-in-trino.md) | 2027-01-08 | in use |  |
 | [Older engines get position deletes](decisions/deletes-for-older-engines.md) | 2027-01-08 | in use |  |
 | [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
+| [One function decides which change of a key wins](decisions/which-change-of-a-key-wins.md) | 2027-01-09 | in use |  |
 
 ## Decisions: queries
 
@@ -148,6 +150,7 @@
 | [Testing the promises on real processes](decisions/acceptance-tests.md) | 2027-01-04 | decided |  |
 | [The differential test](decisions/the-differential-test.md) | 2027-01-05 | decided |  |
 | [Torture compares edited and keyed tables with a dictionary](decisions/torturing-edits.md) | 2027-01-08 | in use |  |
+| [A test for each open bug](decisions/a-test-for-each-open-bug.md) | 2027-01-09 | in use |  |
 
 ## Decisions: workers
 
@@ -171,6 +174,8 @@
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 | [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
 | [The steps of hand-offs into a row store overlap](decisions/overlapping-hand-offs.md) | 2027-01-08 | past |  |
+| [Every edit leaves evidence in its file store](decisions/edits-leave-evidence.md) | 2027-01-09 | in use |  |
+| [Knowing an input again](decisions/knowing-an-input-again.md) | 2027-01-09 | in use |  |
 
 ## Runs: catalog
 
@@ -199,6 +204,12 @@
 | [The range of workloads at 7ca8048](runs/the-range-at-7ca8048.md) | 2027-01-08 | past |  |
 | [Where a restart's time goes](runs/where-a-restart-goes.md) | 2027-01-08 | open |  |
 | [Why a lost leader stops a saturated catalog](runs/why-a-lost-leader-stops-a-saturated-catalog.md) | 2027-01-08 | open |  |
+
+## Runs: checks
+
+| Entry | Date | Status | Ids |
+|---|---|---|---|
+| [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
 
 ## Runs: queries
 
@@ -237,7 +248,9 @@
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
+| [Testing the clients and connectors at 30b91500](runs/testing-the-clients-and-connectors-at-30b91500.md) | 2027-01-09 | done |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
+| [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
 
 ## Runs: workers
@@ -324,6 +337,18 @@
 | [A stopped cluster lost its ports](bugs/catalog/a-stopped-cluster-lost-its-ports.md) | 2027-01-08 | fixed |  |
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
 | [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
+| [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
+| [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
+| [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | open | rows/41 |
+| [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | open | outside/57 |
+| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40 |
+| [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
+| [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
+| [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
+| [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
+| [Python raised an error for a saved commit](bugs/catalog/python-raised-an-error-for-a-saved-commit.md) | 2027-01-09 | open | statements/50 |
+| [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
+| [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | open | leads/66 |
 
 ## Bugs: queries
 
@@ -402,7 +427,31 @@
 | [Reading through the front damaged the owner's Iceberg table](bugs/queries/the-front-damaged-an-owners-table.md) | 2027-01-08 | fixed |  |
 | [The SQL client did not try a server that was back](bugs/queries/the-sql-client-did-not-try-again.md) | 2027-01-08 | fixed |  |
 | [The SQL server grew by a gigabyte](bugs/queries/the-sql-server-grew-by-a-gigabyte.md) | 2027-01-08 | fixed |  |
+| [A DELETE inside a nested comment ran](bugs/queries/a-delete-inside-a-nested-comment-ran.md) | 2027-01-09 | fixed | statements/01 |
+| [A bound date became a number or a time](bugs/queries/a-bound-date-became-a-number-or-a-time.md) | 2027-01-09 | open | statements/51 |
 | [A busy front doubled rows that passed through the log](bugs/queries/a-busy-front-doubled-rows-that-passed-through-the-log.md) | 2027-01-09 | fixed |  |
+| [A filter on a local Parquet file gave nulls](bugs/queries/a-filter-on-a-local-parquet-file-gave-nulls.md) | 2027-01-09 | fixed | statements/12 |
+| [A join in Trino showed two versions of a row](bugs/queries/a-trino-join-showed-two-versions-of-a-row.md) | 2027-01-09 | fixed | engines/01 |
+| [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
+| [A rename of another column failed an UPDATE](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | open | rows/47 |
+| [A statement's nested values were garbled](bugs/queries/a-statements-nested-values-were-garbled.md) | 2027-01-09 | fixed | statements/06, statements/10 |
+| [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
+| [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | open | engines/51 |
+| [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | open | engines/52 |
+| [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | open | rows/48 |
+| [Overlapping runs of `changes` repeated rows](bugs/queries/overlapping-runs-of-changes-repeated-rows.md) | 2027-01-09 | fixed | rows/10 |
+| [Pages of a file overlapped](bugs/queries/pages-of-a-file-overlapped.md) | 2027-01-09 | fixed | statements/04 |
+| [Rows of VALUES changed each other](bugs/queries/rows-of-values-changed-each-other.md) | 2027-01-09 | fixed | statements/03 |
+| [Spark could not describe a table in full](bugs/queries/spark-could-not-describe-a-table.md) | 2027-01-09 | fixed | engines/09 |
+| [Statements bound as queries](bugs/queries/statements-bound-as-queries.md) | 2027-01-09 | fixed | statements/17, leads/07 |
+| [The plugins failed on attached codecs](bugs/queries/the-plugins-failed-on-attached-codecs.md) | 2027-01-09 | open | engines/50 |
+| [The word "from" split a batch](bugs/queries/the-word-from-split-a-batch.md) | 2027-01-09 | fixed | statements/09 |
+| [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | open | engines/59 |
+| [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
+| [`changes --parquet` wrote every struct as nulls](bugs/queries/changes-wrote-structs-as-nulls.md) | 2027-01-09 | fixed | newcomer/07 |
+| [`changes` did not notice a salvage](bugs/queries/changes-missed-a-salvage.md) | 2027-01-09 | fixed | K10 |
+| [`verify` failed sound tables](bugs/queries/verify-failed-sound-tables.md) | 2027-01-09 | fixed | rows/18, outside/14, rows/11 |
+| [`verify` passed a table that had lost rows](bugs/queries/verify-passed-lost-rows.md) | 2027-01-09 | fixed | rows/14, leads/06, K21 |
 
 ## Bugs: recovery
 
@@ -486,13 +535,44 @@
 | [A write came before the salvage of a new lane](bugs/recovery/a-write-came-before-the-salvage-of-a-new-lane.md) | 2027-01-07 | fixed | N166 |
 | [Nothing says which column a producer meant](bugs/recovery/nothing-says-which-column-a-producer-meant.md) | 2027-01-07 | fixed | B48 |
 | [The documents said to delete metadata that was in use](bugs/recovery/the-documents-said-to-delete-metadata-in-use.md) | 2027-01-07 | fixed | N161 |
-| [Three finds of the last check](bugs/recovery/three-finds-of-the-last-check.md) | 2027-01-07 | open | N251, N252, N253 |
+| [Three finds of the last check](bugs/recovery/three-finds-of-the-last-check.md) | 2027-01-07 | fixed | N251, N252, N253 |
 | [Writers did not wait for a salvage](bugs/recovery/writers-did-not-wait-for-a-salvage.md) | 2027-01-07 | fixed | N244, N245, N246 |
 | [A salvage revived deleted rows](bugs/recovery/a-salvage-revived-deleted-rows.md) | 2027-01-08 | fixed |  |
 | [A truncated lane that was attached again revived its dead rows](bugs/recovery/a-truncated-lane-revived-dead-rows.md) | 2027-01-08 | fixed | N255 |
 | [An export doubled a row that had been ingested again](bugs/recovery/an-export-doubled-a-row-that-was-ingested-again.md) | 2027-01-08 | fixed |  |
 | [An export gave a value under another backup's column](bugs/recovery/an-export-named-another-backups-column.md) | 2027-01-08 | fixed |  |
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
+| [A catalog that went back over a relocation went on at the old location](bugs/recovery/a-forgotten-relocation-went-unnoticed.md) | 2027-01-09 | fixed | recovery/05 |
+| [A catalog that went back stops its backups](bugs/recovery/a-catalog-that-went-back-stops-its-backups.md) | 2027-01-09 | open | recovery/69 |
+| [A discard overlooks a store that is attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | open | recovery/68 |
+| [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
+| [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | open | leads/68 |
+| [A former location was never freed after a restore](bugs/recovery/a-former-location-was-never-freed-after-a-restore.md) | 2027-01-09 | fixed | recovery/21 |
+| [A keyed table drops an export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | open | recovery/61 |
+| [A purge passes rows that a restore keeps](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | open | recovery/65 |
+| [A relocation leaves a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | open | leads/65 |
+| [A relocation took a copy without the kept rows, or without some data files](bugs/recovery/a-relocation-took-an-incomplete-copy.md) | 2027-01-09 | fixed | recovery/17, recovery/28 |
+| [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | open | leads/62 |
+| [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | open | leads/60 |
+| [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
+| [A table that a restore lost holds its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | open | leads/64 |
+| [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | open | core/60 |
+| [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | open | core/61 |
+| [An export calls records missing that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | open | recovery/66 |
+| [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | open | leads/61 |
+| [An export doubles a record that needs a widening](bugs/recovery/export-doubles-a-record-that-needs-a-widening.md) | 2027-01-09 | open | recovery/63 |
+| [An export puts a dropped column's values in a new one](bugs/recovery/export-puts-a-dropped-columns-values-in-a-new-one.md) | 2027-01-09 | open | recovery/64 |
+| [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | open | leads/67 |
+| [An export undoes a correction to null](bugs/recovery/export-undoes-a-correction-to-null.md) | 2027-01-09 | open | recovery/60 |
+| [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | open | leads/63 |
+| [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
+| [Relocating a restored log loses its later records](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | open | recovery/62 |
+| [The check passes a log that the old catalog still writes](bugs/recovery/check-passes-a-log-that-the-old-catalog-still-writes.md) | 2027-01-09 | open | recovery/67 |
+| [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
+| [The export called an updated row deleted](bugs/recovery/the-export-called-an-updated-row-deleted.md) | 2027-01-09 | fixed | recovery/30 |
+| [The export could not tell which edits had been saved](bugs/recovery/the-export-could-not-tell-which-edits-were-saved.md) | 2027-01-09 | fixed | recovery/12, recovery/13, recovery/14, recovery/15, recovery/29, leads/08 |
+| [The export read kept records by a mapping that they never had](bugs/recovery/the-export-read-old-records-by-the-present-mapping.md) | 2027-01-09 | fixed | recovery/06, recovery/07 |
+| [`backup check` stopped reading a lane at a record that did not fit](bugs/recovery/the-check-stopped-at-a-bad-record.md) | 2027-01-09 | fixed | recovery/27 |
 
 ## Bugs: security
 
@@ -530,6 +610,9 @@
 | [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-the-trimming-of-a-log.md) | 2027-01-07 | open | C24 |
 | [Each change of credentials left a store's client open](bugs/security/changed-credentials-left-a-client-open.md) | 2027-01-07 | fixed | N135 |
 | [One tenant filled the front's heap](bugs/security/one-tenant-filled-the-fronts-heap.md) | 2027-01-07 | fixed | N160 |
+| [A pool's key redefined a followed source](bugs/security/a-pools-key-redefined-a-followed-source.md) | 2027-01-09 | fixed | core/06 |
+| [A statement stored rows from a forged cache](bugs/security/a-statement-stored-rows-from-a-forged-cache.md) | 2027-01-09 | fixed | core/04, K24 |
+| [A tenant used the pool's credential for a lake](bugs/security/a-tenant-used-the-pools-credential-for-a-lake.md) | 2027-01-09 | fixed | core/07 |
 
 ## Bugs: stores
 
@@ -585,6 +668,35 @@
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
 | [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
+| [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | open | outside/59 |
+| [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
+| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16 |
+| [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
+| [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
+| [A path through `payload` nulled the other columns](bugs/stores/a-path-through-payload-nulled-other-columns.md) | 2027-01-09 | fixed | keyed/51 |
+| [A proxy's 404 set sound records aside](bugs/stores/a-proxys-404-set-sound-records-aside.md) | 2027-01-09 | fixed | rows/01, outside/04 |
+| [A record with both the key and the path `m.ts` failed under a format](bugs/stores/a-key-beside-its-path-failed-under-a-format.md) | 2027-01-09 | fixed | K46 |
+| [A record's own scale and unit were ignored](bugs/stores/a-records-own-scale-and-unit-were-ignored.md) | 2027-01-09 | fixed | keyed/18 |
+| [A snapshot's rows lost their values in the order's columns](bugs/stores/a-snapshot-erased-the-orders-values.md) | 2027-01-09 | fixed | keyed/19 |
+| [A table with a partition of fixed bytes was refused](bugs/stores/a-partition-of-fixed-bytes-was-refused.md) | 2027-01-09 | fixed | outside/15 |
+| [A tombstone missed its row, or took another](bugs/stores/a-tombstone-missed-its-row.md) | 2027-01-09 | fixed | keyed/16, keyed/26, leads/04 |
+| [A tombstone with an optional Avro key deleted nothing](bugs/stores/a-tombstone-with-an-optional-avro-key-deleted-nothing.md) | 2027-01-09 | open | outside/58 |
+| [A truncated log could not be attached again](bugs/stores/a-truncated-log-could-not-be-attached-again.md) | 2027-01-09 | open | rows/44 |
+| [A wrong total refused a sound attached table](bugs/stores/a-wrong-total-refused-an-attached-table.md) | 2027-01-09 | fixed | again/03 |
+| [An added column hid the owner's values](bugs/stores/an-added-column-hid-an-owners-values.md) | 2027-01-09 | fixed | K17 |
+| [An added column made old Avro and Protobuf records bad](bugs/stores/an-added-column-made-old-records-bad.md) | 2027-01-09 | fixed | outside/53 |
+| [An attached decimal in split bytes failed every query](bugs/stores/an-attached-decimal-in-split-bytes-failed.md) | 2027-01-09 | fixed | again/04, K46 |
+| [An attached table's deleted row came back](bugs/stores/an-owners-deleted-row-came-back.md) | 2027-01-09 | fixed | outside/01 |
+| [An ingested null read as a field of another column](bugs/stores/an-ingested-null-read-as-a-field-of-another-column.md) | 2027-01-09 | open | inputs/53 |
+| [An optional Protobuf field read as its declared default](bugs/stores/an-unsent-protobuf-field-read-as-its-default.md) | 2027-01-09 | fixed | outside/54 |
+| [Equality deletes by a dropped column were refused](bugs/stores/equality-deletes-by-a-dropped-column-were-refused.md) | 2027-01-09 | fixed | outside/16 |
+| [Inner fields of an attached table went by name](bugs/stores/inner-fields-of-attached-tables-went-by-name.md) | 2027-01-09 | fixed | outside/02, outside/03, outside/08, outside/09, outside/10, outside/55 |
+| [Old schemas piled up until a table could not be read](bugs/stores/old-schemas-piled-up.md) | 2027-01-09 | fixed | stress/03 |
+| [Protobuf types that a registry knows by itself were not read](bugs/stores/protobuf-types-that-a-registry-knows-were-not-read.md) | 2027-01-09 | fixed | outside/05, outside/06 |
+| [Protobuf's JSON values were misread](bugs/stores/protobufs-json-values-were-misread.md) | 2027-01-09 | fixed | outside/12, outside/18 |
+| [Schemas and keys that a registry accepts were refused](bugs/stores/what-a-registry-accepts-was-refused.md) | 2027-01-09 | fixed | outside/11, outside/13, outside/17, again/02 |
+| [Two million graves did not fit a heap of the advised size](bugs/stores/graves-outgrew-the-heap.md) | 2027-01-09 | fixed | keyed/27 |
+| [With the guide's settings, a null read as its column's default](bugs/stores/a-null-read-as-the-columns-default.md) | 2027-01-09 | fixed | keyed/06 |
 
 ## Bugs: workers
 
@@ -649,3 +761,41 @@
 | [A bad record that had been moved to a file stayed in the store](bugs/workers/a-moved-bad-record-stayed.md) | 2027-01-08 | fixed |  |
 | [A renamed directory doubled a load](bugs/workers/a-renamed-directory-doubled-a-load.md) | 2027-01-08 | fixed |  |
 | [Counting in turns weakened two guards, and an inbox corrected only some rows](bugs/workers/guards-that-were-counted-in-turns.md) | 2027-01-08 | fixed |  |
+| [A cached file lacked live rows](bugs/workers/a-cached-file-lacked-live-rows.md) | 2027-01-09 | fixed | rows/13, rows/04, rows/03, K11 |
+| [A catalog that went back deleted a confirmed load](bugs/workers/edits-left-no-evidence-in-their-store.md) | 2027-01-09 | fixed | recovery/01, recovery/02 |
+| [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
+| [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
+| [A failed upload lost bad records](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | open | faults/45 |
+| [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21 |
+| [A late read doubled a key](bugs/workers/a-late-read-doubled-a-key.md) | 2027-01-09 | open | faults/42 |
+| [A link lost a partition's value](bugs/workers/a-link-lost-a-partitions-value.md) | 2027-01-09 | fixed | inputs/02, inputs/03, inputs/04 |
+| [A load mistook a directory's values](bugs/workers/a-load-mistook-a-directorys-values.md) | 2027-01-09 | fixed | inputs/06, inputs/07 |
+| [A load under a name was forgotten](bugs/workers/a-load-under-a-name-was-forgotten.md) | 2027-01-09 | fixed | inputs/20, inputs/25 |
+| [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
+| [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
+| [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | open | keyed/52 |
+| [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
+| [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
+| [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
+| [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | open | rows/42 |
+| [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | open | rows/49 |
+| [A struct's field in another case became null](bugs/workers/a-structs-field-in-another-case-became-null.md) | 2027-01-09 | fixed | inputs/01, inputs/26 |
+| [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
+| [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
+| [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
+| [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
+| [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
+| [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
+| [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
+| [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | open | rows/46 |
+| [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | issue 52 |
+| [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
+| [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
+| [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
+| [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
+| [Parquet values were changed to fit](bugs/workers/parquet-values-were-changed-to-fit.md) | 2027-01-09 | fixed | inputs/17 |
+| [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
+| [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
+| [Schema changes starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | open | rows/43 |
+| [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
+| [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |

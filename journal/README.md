@@ -21,7 +21,7 @@ An entry is true of its date. [INDEX.md](INDEX.md) lists them all by area.
 ## Ids of bugs
 
 The letter is the kind: **A** lost data, **B** a wrong answer, **C** a security hole, **D** a stop of the catalog, **E** a stop of workers, queries or clients.
-**N** marks later finds of any kind. The open ones are the [known issues](../docs/known-issues.md).
+**N** and **K** mark later finds of any kind. An id such as `rows/13` is the script that first showed the bug. The open ones are the [known issues](../README.md#known-issues).
 
 ## Adding an entry
 

@@ -10,4 +10,4 @@ Bug N249, which is open, and which [the fix of N235](../workers/a-row-of-many-lo
 
 **No fix was tried**, for lack of time to test one. It could end its block at that record. The fix of N235 stays, since without it such a row can end every pool.
 
-**Test.** `harness/known-issues/run N249`, which is expected to fail.
+**Since then** it was fixed, and its script removed.

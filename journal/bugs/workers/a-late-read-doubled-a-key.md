@@ -1,0 +1,15 @@
+# A late read doubled a key
+
+Date: 2027-01-09. Area: workers. Status: open. Ids: faults/42.
+
+Found by an independent test of the catalog and its workers, at 30b91500.
+
+**How it shows.** While a keyed table's publisher reads others' new rows from a bucket, one file fails and another is slow; after two more records the table has a key twice, for
+good.
+
+**Cause.** `LiveRows.readAll` is a parallel stream, which returns at the first failure while its other threads go on; they later put dead origins over newer ones in the `KeyIndex`,
+which `grow` has kept. This was read from the code.
+
+**Fix.** None was tried. Wait for all threads before failing, or give the index up after any failure.
+
+**Test.** `harness/known-issues/faults/42-a-late-read-doubles-a-key.py`.
