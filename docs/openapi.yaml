@@ -2036,6 +2036,7 @@ components:
       type: object
       properties:
         version: {$ref: "#/components/schemas/Version", description: "Without it, the present version is protected, unless another is already."}
+        copy: {type: boolean, description: "A casual copy is about to be taken. No version is protected, but changes need notices from then on. It needs level 14."}
     ReleaseBackup:
       type: object
       properties: {}

@@ -91,7 +91,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
             case CHANGE_ACCESS ->
                 saved(state.with(state.access().change((ChangeAccess) request)), new Receipt.AccessChanged());
             case FORGET_DEPARTURE -> forget(state, (ForgetDeparture) request);
-            case RECORD_BACKUP -> recordBackup(state, ((RecordBackup) request).version());
+            case RECORD_BACKUP -> recordBackup(state, (RecordBackup) request);
             case RELEASE_BACKUP -> released(state.with(state.backups().released()));
             case LIFT_QUARANTINE -> released(state.with(state.restores().lift(((LiftQuarantine) request).tables())));
         };
@@ -130,8 +130,12 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
                 .with(state.restores().lift(List.of(name)));
     }
 
-    private static Decision recordBackup(State state, @Nullable Long version) {
+    private static Decision recordBackup(State state, RecordBackup request) {
         Backups backups = state.backups();
+        if (request.copy()) {
+            return released(state.with(backups.copied()));
+        }
+        Long version = request.version();
         if (version == null) {
             return released(backups.isSet() ? state : state.with(backups.recorded(state.version())));
         }

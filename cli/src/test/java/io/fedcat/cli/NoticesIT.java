@@ -38,12 +38,26 @@ class NoticesIT {
         try (LocalCluster original =
                 LocalCluster.in(dir.resolve("original")).nodes(1).heap("256m").start()) {
             for (String name : List.of(
-                    "log", "rows", "files", "reused", "unique", "moved", "returned", "later", "produced", "ingested")) {
+                    "log",
+                    "rows",
+                    "files",
+                    "reused",
+                    "unique",
+                    "moved",
+                    "returned",
+                    "later",
+                    "produced",
+                    "ingested",
+                    "early")) {
                 table(original, name).create().ingest(1, 2);
+            }
+            try (FedcatClient client = FedcatClient.connect(original.clientOptions())) {
+                client.cluster().backup(dir.resolve("unannounced")).join();
             }
             table(original, "log")
                     .run("backup create --copy", dir.resolve("copy"))
                     .text();
+            relocateToACopy(table(original, "early"), "log");
             table(original, "log").run("backup create", dir.resolve("backup")).text();
 
             for (String store : STORES) {
@@ -68,7 +82,7 @@ class NoticesIT {
 
             moved.run("backup create", dir.resolve("newer")).text();
         }
-        fromCopyBeforeAnyBackup = restore("copy");
+        fromCopyBeforeAnyBackup = restore("unannounced");
         fromBackup = restore("backup");
         fromNewerBackup = restore("newer");
     }
@@ -104,6 +118,13 @@ class NoticesIT {
         assertThat(table.run("sql --csv", "SELECT count(*), count(size) FROM t.reused")
                         .text())
                 .contains("2,0");
+    }
+
+    @Test
+    void aCopyMakesNoticesNecessaryToo() {
+        try (LocalCluster fromCopy = restore("copy")) {
+            assertThat(failedCheck(table(fromCopy, "early"))).contains("relocate 'log'");
+        }
     }
 
     @Test

@@ -89,6 +89,31 @@ class UpIT {
     }
 
     @Test
+    void upMakesRunningNodesTakeBackupsAndStartsNoWorkersAfterARestore(@TempDir Path dir) {
+        Path first = dir.resolve("first");
+        Path second = dir.resolve("second");
+        try {
+            Run.of("cluster up --nodes 1 --dir", first).text();
+            Run.of("up --dir", first).text();
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(Run.of("backup show", first.resolve("backups"))
+                                    .out())
+                            .contains("A backup of"));
+        } finally {
+            Run.of("cluster down --dir", first).text();
+        }
+        try {
+            JsonNode restored = Run.of("up --nodes 1 --json --dir", second, "--restore", first.resolve("backups"))
+                    .json();
+            assertThat(restored.get("services").findValues("pid")).hasSize(2);
+            assertThat(Run.of("up --json --dir", second).json().get("services").findValues("pid"))
+                    .hasSize(3);
+        } finally {
+            Run.of("cluster down --dir", second).text();
+        }
+    }
+
+    @Test
     void twoUpsAtOnceStartEachProcessOnce(@TempDir Path dir) throws IOException {
         String home = dir.toRealPath().toString();
         try {

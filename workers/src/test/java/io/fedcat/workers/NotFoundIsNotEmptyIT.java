@@ -2,23 +2,30 @@ package io.fedcat.workers;
 
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -159,6 +166,31 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
         shipments.collect();
 
         assertThat(Volumes.filesIn(dir.resolve(FILES), "/bad-records/")).hasSize(1);
+    }
+
+    @Test
+    void nothingIsCachedInAnEmptyMountPoint() throws IOException {
+        String location = dir.resolve(FILES).toString();
+        shipments.commit(new RelocateSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                FILES,
+                location,
+                FileBounds.NONE,
+                Stores.mark(SourceKind.FILES, location).orElseThrow()));
+        Volumes.unmount(dir.resolve(FILES));
+
+        shipments.ingest(ROWS, 400);
+        shipments.produce(5);
+        try (Publisher publisher =
+                new Publisher(shipments.context("publisher").withSegmenting(Segmenting.ALWAYS), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
+        assertThatThrownBy(() -> shipments.stores().cache(shipments.table()).render(shipments.table()))
+                .hasStackTraceContaining("volume is mounted");
+
+        assertThat(shipments.positionsIn(LOG)).isEqualTo(5);
+        assertThat(dir.resolve(FILES)).isEmptyDirectory();
     }
 
     @Test

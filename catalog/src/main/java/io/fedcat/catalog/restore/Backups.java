@@ -41,6 +41,10 @@ public record Backups(long version, boolean exist, boolean unnoticed) {
         return new Backups(Math.max(version, backupVersion), true, unnoticed);
     }
 
+    public Backups copied() {
+        return new Backups(version, true, unnoticed);
+    }
+
     public Backups released() {
         return new Backups(UNSET, exist, unnoticed);
     }

@@ -4,9 +4,12 @@ import io.fedcat.cli.backup.RestoreOptions;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +109,19 @@ final class Founding {
         Optional.ofNullable(backupDir)
                 .or(() -> Optional.ofNullable(first.backupDir() == null ? usualBackupDir : null))
                 .ifPresent(cluster::backUpTo);
+        List<LocalNode> outdated =
+                Objects.equals(first.backupDir(), cluster.node(0).config().backupDir())
+                        ? List.of()
+                        : cluster.nodes().stream()
+                                .filter(node -> node.isRunning() && !node.isReplica())
+                                .toList();
         cluster.start();
+        // A node reads its file only when it starts. They take turns, so that the others go on serving.
+        for (LocalNode node : outdated) {
+            node.stop();
+            node.start();
+            node.awaitServing();
+        }
         return cluster;
     }
 

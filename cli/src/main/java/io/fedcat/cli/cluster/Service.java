@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The processes that {@code fedcat up} runs beside a local cluster. Each is another {@code fedcat} command. */
@@ -44,15 +45,15 @@ enum Service {
     }
 
     /** Starts those that are not running, side by side, and waits until all listen. */
-    static void startAll(LocalCluster cluster, Class<?> main) {
+    static void startAll(LocalCluster cluster, Class<?> main, Set<Service> services) {
         List<Port> reserved = new ArrayList<>();
         try {
-            for (Service service : values()) {
+            for (Service service : services) {
                 if (service.in(cluster).process().isEmpty()) {
                     service.launch(cluster, main, reserved);
                 }
             }
-            Stream.of(values()).forEach(service -> service.in(cluster).awaitListening());
+            services.forEach(service -> service.in(cluster).awaitListening());
         } finally {
             reserved.forEach(Port::close);
         }

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.ParentCommand;
@@ -32,8 +34,17 @@ public final class UpCommand extends CatalogCommand implements Runnable {
 
     @Override
     public void run() {
+        Set<Service> services = EnumSet.allOf(Service.class);
+        if (founding.backup != null) {
+            // Movers would copy the log's later records before their columns have been added again.
+            services.remove(Service.WORKERS);
+        }
         LocalCluster cluster = founding.backingUpTo(local.dir.resolve("backups"))
-                .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass()));
+                .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass(), services));
+        if (founding.backup != null) {
+            note(
+                    "the workers are not started. Run 'fedcat backup check', repeat the changes of definitions that came after the backup, and then run 'fedcat up' without --restore");
+        }
         ClusterReport report = ClusterReport.of(cluster);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("FEDCAT_URL", cluster.catalogUrl());

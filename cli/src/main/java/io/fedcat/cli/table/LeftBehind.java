@@ -2,6 +2,7 @@ package io.fedcat.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -18,7 +19,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** Compares a store with its copy in what no cut names: bad records, and all that a restore, a salvage or a collector has kept. */
+/** Compares a store with its copy in what no cut names: bad and unpublished records, and all that a restore, a salvage or a collector has kept. */
 record LeftBehind(Table table, Source old, Store original, Store copy) {
     /** @throws StoreException if the copy lacks any of it */
     static void requireNothing(Stores stores, Table table, Source relocated) {
@@ -30,12 +31,16 @@ record LeftBehind(Table table, Source old, Store original, Store copy) {
         boolean keeps;
         try {
             stores.requireMarker(table, old);
+            if (old.kind() == SourceKind.LOG) {
+                stores.log(table, old).check(old.lanes());
+            }
             keeps = !stores.open(table, old).kept().isEmpty();
         } catch (StoreException perhapsWhyItIsRelocated) {
             return;
         }
         LeftBehind pair = new LeftBehind(table, old, stores.open(table, old), stores.open(table, relocated));
         pair.requireBadRecords();
+        pair.requireLaterRecords();
         if (keeps) {
             pair.requireKept();
         }
@@ -47,14 +52,26 @@ record LeftBehind(Table table, Source old, Store original, Store copy) {
         }
     }
 
+    private void requireLaterRecords() {
+        if (original instanceof LogStore from
+                && copy instanceof LogStore to
+                && !(old.isUnwritten() && from.kept().isEmpty())) {
+            // In this order, since both may be names of one log that grows.
+            LaneVector ends = from.ends(old.lanes().count());
+            if (!to.ends(ends.size()).hasReached(ends)) {
+                throw new StoreException(
+                        "expected the records that are yet to be published; found some only at the old location. Stop the log's producers, and copy it again");
+            }
+        }
+    }
+
     private void requireKept() {
         if (original.isSalvaged() && !copy.isSalvaged()) {
             throw lacks("the mark by which a salvage keeps the sources of the rows that it gave up");
         }
         if (original instanceof LogStore from && copy instanceof LogStore to) {
             int lanes = old.lanes().count();
-            if (!to.ends(lanes).hasReached(from.ends(lanes))
-                    || !from.keptFrom(lanes, false).hasReached(to.keptFrom(lanes, false))) {
+            if (!from.keptFrom(lanes, false).hasReached(to.keptFrom(lanes, false))) {
                 throw lacks("the records that are kept");
             }
             return;

@@ -120,6 +120,7 @@ public final class TableCommand extends CatalogCommand {
                                 table.partitionBy(),
                                 table.sortBy()))),
                 "Created " + table.table());
+        postNamePlate(table.table());
     }
 
     @Command(description = "List the tables, of one namespace or of all.")
@@ -520,5 +521,18 @@ public final class TableCommand extends CatalogCommand {
 
     private void report(Outcome.Saved<Receipt.Committed> saved, String done) {
         print(saved, done + " at version " + saved.receipt().version() + ".");
+    }
+
+    /** Only where the store has just taken a marker. The table is created whatever happens here. */
+    private void postNamePlate(TableName name) {
+        Table table = catalog()
+                .cut(name)
+                .<@Nullable Table>handle((cut, failure) -> cut == null ? null : cut.table())
+                .join();
+        if (table != null && table.editStore().map(Source::marker).isPresent()) {
+            try (Stores stores = new Stores()) {
+                stores.postNamePlate(table);
+            }
+        }
     }
 }

@@ -9,7 +9,6 @@ import io.fedcat.workers.purge.Purge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,9 +39,8 @@ public final class PurgeCommand extends StoreCommand {
         if (wait && report.stuck().isEmpty()) {
             report.waiting().forEach(what -> note("waiting: " + what));
         }
-        while (wait && !report.isComplete() && report.stuck().isEmpty()) {
-            LockSupport.parkNanos(PAUSE.toNanos());
-            report = purge.round();
+        if (wait) {
+            report = purge.awaitEnd(report, PAUSE);
         }
         List<String> lines = new ArrayList<>();
         lines.add(

@@ -170,6 +170,27 @@ class RelocationIT {
         }
     }
 
+    @Test
+    void aLogIsNotRelocatedWithoutItsUnpublishedRecords(@TempDir Path dir) throws IOException {
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions());
+                Stores stores = new Stores()) {
+            create(client, SourceSpec.log("log", dir.resolve("old").toString(), 1));
+            new Ingester(WorkerContext.of(client, stores, NAME, "ingest"), "log").write(List.of(Map.of("id", 1L)));
+            Table table = client.cut(NAME).join().table();
+            Source early = table.source("log")
+                    .at(copy(dir.resolve("old"), dir.resolve("early")).toString());
+            stores.log(table, table.source("log")).append(0, List.of(new byte[1]));
+
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> RelocationCheck.require(table, early))
+                    .withMessageContaining("yet to be published");
+        }
+    }
+
     private static void create(FedcatClient client, SourceSpec source) {
         client.submit(Commit.of(
                         "test",

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -191,6 +192,8 @@ public interface FileStore extends Store {
 
     SavedEdits savedEdits();
 
+    NamePlates namePlates();
+
     BadRecordFiles badRecords();
     /** The numbers, from 0, of the rows of an attached file that its snapshot's delete files name. The caller must not change them. */
     RoaringBitmap ownersDeletes(Snapshot attached, DataFile file);
@@ -203,10 +206,18 @@ public interface FileStore extends Store {
      */
     Optional<ExistingTable> inspectLater(Snapshot attached, String metadata);
 
-    /** The paths of all the Parquet files that the store's listing has for this table, in use or not, with those of its cache. */
-    List<String> everyFileOfRows();
+    FileInventory inventory();
 
-    /** The rows of one of those, with no column. */
+    /**
+     * Writes a snapshot with the same files, whose manifests say nothing of those that were replaced. Their entries have the least and
+     * greatest values of rows that were {@linkplain #dropDead dropped}.
+     */
+    Snapshot scrub(long token, Projection columns, Snapshot base);
+
+    /** The token of the last {@link #scrub}, or 0. It is empty if rows have been dropped since. */
+    OptionalLong scrubbedAt(Snapshot snapshot);
+
+    /** The rows of a file of the {@link #inventory}, with no column. */
     BatchReader originsIn(String path);
 
     /**

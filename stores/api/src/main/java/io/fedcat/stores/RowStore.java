@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Batch;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * A store of rows that can be corrected. It keeps old revisions for pinned cuts, and adds and drops its physical columns
@@ -77,6 +79,14 @@ public interface RowStore extends LaneStore {
      */
     void takeOver(long token, LaneBounds shown);
 
+    /** As {@link #collect(Retention)}, but it leaves the fields that pass the test, though no retained version maps them. */
+    long collect(Retention retention, Predicate<String> spares);
+
+    @Override
+    default long collect(Retention retention) {
+        return collect(retention, field -> false);
+    }
+
     /** The first position of a lane that the collector has left, or the largest number if the lane does not exist. */
     long firstPosition(int lane);
 
@@ -127,15 +137,6 @@ public interface RowStore extends LaneStore {
      * @throws io.fedcat.stores.error.MissingDataException if it does not
      */
     void requireHeld(LaneRange range);
-
-    /**
-     * As {@link #requireHeld}, at a bounded cost: of a longer range it counts only so many positions. It begins with the newest, and
-     * each call goes on where the last one that passed has stopped.
-     */
-    void spotCheck(LaneRange range, long mostPositions);
-
-    /** A lane's {@code end} at a committed revision, or at the oldest that the collector has left if that is later. */
-    long endAt(int lane, long revision);
 
     /**
      * The positions of a range whose rows were corrected or deleted between the range's revision and another committed one,

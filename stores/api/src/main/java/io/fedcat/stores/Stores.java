@@ -22,6 +22,7 @@ import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
@@ -130,9 +131,11 @@ public final class Stores implements AutoCloseable {
         if (source.kind() == SourceKind.LOG) {
             log(table, source).check(source.lanes());
         } else if (source.kind() == SourceKind.ROWS) {
-            for (int lane = 0; lane < source.lanes().count(); lane++) {
-                rows(table, source).requireHeld(LaneRange.shownBy(source, lane));
-            }
+            RowStore store = rows(table, source);
+            EachLane.map(IntStream.range(0, source.lanes().count()).boxed().toList(), lane -> {
+                store.requireHeld(LaneRange.shownBy(source, lane));
+                return lane;
+            });
         } else if (!source.showsAttachedTable()) {
             files(table, source).requireAllFiles(source.files());
         }
@@ -245,6 +248,19 @@ public final class Stores implements AutoCloseable {
             open(table, source);
             Location location = new Location(source.location());
             provider(source.kind(), location).requireMarker(location, new StoreMarker(source.marker()), settings);
+        }
+    }
+
+    /** See {@link NamePlates}. If it fails, the table's next collector does it. */
+    public void postNamePlate(Table table) {
+        try {
+            table.editStore().ifPresent(home -> {
+                requireMarker(table, home);
+                files(table, home).namePlates().post(table);
+            });
+        } catch (StoreException e) {
+            System.getLogger(Stores.class.getName())
+                    .log(System.Logger.Level.DEBUG, "Could not post the name of " + table.name(), e);
         }
     }
 

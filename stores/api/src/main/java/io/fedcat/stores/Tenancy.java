@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One table's use of one store. The catalog lets any number of tables name a location, so a store is always opened for
  * a tenancy, and keeps what each one needs safe from the others.
  *
- * @param identity that the log must have, if the table has recorded one
+ * @param identity that a log must have, or a file store's marker, if the table has recorded one
  * @param restoredAt see {@link Table#restoredAt}
  */
 public record Tenancy(
@@ -63,7 +63,7 @@ public record Tenancy(
                 source.name(),
                 source.kind(),
                 new Location(source.location()),
-                source.bounds() instanceof LaneBounds lanes ? lanes.identity() : null,
+                source.bounds() instanceof LaneBounds lanes ? lanes.identity() : source.marker(),
                 table.restoredAt());
     }
 

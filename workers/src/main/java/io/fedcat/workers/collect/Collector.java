@@ -14,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.cache.CacheCollector;
@@ -51,14 +52,14 @@ public final class Collector extends Worker {
     private final TableClient catalog;
     private final Salvages salvages;
     private final CopyCheck copies;
-    private final RowSurvey rowSurvey;
+
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
     /** By source, so that each reason is reported once and not in every round. */
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
 
     /** In this round. */
-    private final Set<String> logsCollected = new HashSet<>();
+    private final Set<String> collected = new HashSet<>();
 
     private @Nullable FileStore cacheHome;
     private @Nullable CacheCollector cache;
@@ -68,11 +69,11 @@ public final class Collector extends Worker {
         this.catalog = new TableClient(context);
         this.salvages = new Salvages(context);
         this.copies = new CopyCheck(context);
-        this.rowSurvey = new RowSurvey(context.stores(), RowSurvey.COUNTED_IN_TURN);
     }
 
     @Override
     public boolean round() {
+        collected.clear();
         Retention retention = catalog.retention();
         context.report(Step.SURVEYED, "", 0, "the horizon is at version " + retention.horizon());
         Optional<Table> found = catalog.tableUnlessDropped();
@@ -110,11 +111,14 @@ public final class Collector extends Worker {
         return false;
     }
 
+    /** Whether the last round has freed all that it may of a source that the table has. */
+    public boolean hasCollected(String source) {
+        return collected.contains(source);
+    }
+
     /** No backup names the cache. The survey goes on too, since it finds damaged stores and guards against a catalog that goes back. */
     private void tendWhilePaused(Table table, Retention retention) {
-        if (Survey.of(context, table, retention, rowSurvey)
-                .filter(Survey::confirm)
-                .isPresent()) {
+        if (Survey.of(context, table, retention).filter(Survey::confirm).isPresent()) {
             collectCacheAndKeepRoom(table, retention);
         }
     }
@@ -150,7 +154,7 @@ public final class Collector extends Worker {
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */
     private boolean surveyAndCollectFiles(Table table, Retention retention) {
-        Optional<Survey> survey = Survey.of(context, table, retention, rowSurvey);
+        Optional<Survey> survey = Survey.of(context, table, retention);
         if (survey.isEmpty()) {
             return false;
         }
@@ -160,7 +164,7 @@ public final class Collector extends Worker {
     }
 
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
-        logsCollected.clear();
+
         // The logs come first, since the search for their records needs the deleted rows that a row store is about to
         // free.
         if (!salvaged.keeps(table.id(), SourceKind.LOG)) {
@@ -175,10 +179,7 @@ public final class Collector extends Worker {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
         }
-        if (table.sources().stream()
-                .allMatch(source -> source.kind() != SourceKind.LOG || logsCollected.contains(source.name()))) {
-            rowSurvey.noteLogsCollected();
-        }
+
         collectCacheAndKeepRoom(table, retention);
     }
 
@@ -194,7 +195,10 @@ public final class Collector extends Worker {
             if (source.kind() == SourceKind.ROWS) {
                 copies.keepUncopied(table, source, retention);
             }
-            long bytes = store.collect(retention);
+            long bytes = store instanceof RowStore rows
+                    ? rows.collect(retention, field -> mayBeMappedAgain(table, source, field))
+                    : store.collect(retention);
+            collected.add(source.name());
             reportKept(source.name(), store);
             return bytes;
         }
@@ -215,14 +219,20 @@ public final class Collector extends Worker {
         }
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
-        List<String> obstacles = lastWithheld.getOrDefault(source.name(), List.of());
-        if (!obstacles.isEmpty() && !log.withheld(believed).containsAll(obstacles)) {
-            rowSurvey.requireAllAgain(now.get(), retention);
-        }
+
         long bytes = log.collect(believed, published);
-        logsCollected.add(source.name());
+        collected.add(source.name());
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
+    }
+
+    /**
+     * A remap may bring a field back while a collector is frozen, so only those go that are reserved for a dropped column. Any
+     * other's values leave with their rows.
+     */
+    private static boolean mayBeMappedAgain(Table table, Source rows, String field) {
+        long owner = field.matches("[cC][1-9]\\d{0,9}") ? Long.parseLong(field.substring(1)) - rows.fieldOffset() : 0;
+        return owner <= 0 || table.schema().columns().stream().anyMatch(column -> column.id() == owner);
     }
 
     private long vacateAndReport(Retention.Departed source, Retention retention) {

@@ -59,6 +59,9 @@ final class CopyCheck {
     /** By source, how far this process has checked under one schema. */
     private final Map<String, LaneVector> checked = new HashMap<>();
 
+    /** By log, what this process has checked, but could not note there. */
+    private final Map<String, LaneBounds> unnoted = new HashMap<>();
+
     private final Set<Retention.Departed> triedFormerLogs = new HashSet<>();
 
     private long schemaId;
@@ -86,14 +89,20 @@ final class CopyCheck {
     }
 
     /**
-     * Whether all that has left the table's logs has been looked for. Until then a row store must keep its deleted rows, or their
+     * Whether all that has left the table's logs has been looked for, and the next collector would know that. Until then a row store must keep its deleted rows, or their
      * records would pass for ones that a mover did not copy.
      */
     boolean hasCheckedLogs(Table table, Retention retention) {
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .allMatch(log ->
-                        checkedOf(table, log, retention).hasReached(log.lanes().start()));
+                        checkedOf(table, log, retention).hasReached(log.lanes().start()) && isNoted(table, log));
+    }
+
+    private boolean isNoted(Table table, Source log) {
+        Optional.ofNullable(unnoted.get(log.name()))
+                .ifPresent(shown -> noteChecked(context.stores().log(table, log), log.with(shown)));
+        return !unnoted.containsKey(log.name());
     }
 
     /**
@@ -247,7 +256,7 @@ final class CopyCheck {
         LaneVector start = source.lanes().start();
         if (!checkedOf(table, source, retention).hasReached(start)) {
             if (source.kind() == SourceKind.LOG) {
-                noteChecked(context.stores().log(table, source), source.lanes());
+                noteChecked(context.stores().log(table, source), source);
             }
             checked.put(source.name(), start);
         }
@@ -258,6 +267,7 @@ final class CopyCheck {
         if (now != schemaId) {
             // A name may stand for another source now.
             checked.clear();
+            unnoted.clear();
             schemaId = now;
         }
         return checked.getOrDefault(source.name(), Tenancy.of(table, source).attachedAt(retention))
@@ -281,7 +291,7 @@ final class CopyCheck {
             keepRecords(table, source, missing, noted, retention);
         }
         if (!noted.equals(source.lanes().start())) {
-            noteChecked(log, source.lanes());
+            noteChecked(log, source);
         }
     }
 
@@ -387,11 +397,13 @@ final class CopyCheck {
         return log.checkedForCopies(attachedIn, source.lanes(), known);
     }
 
-    private static void noteChecked(LogStore log, LaneBounds shown) {
+    private void noteChecked(LogStore log, Source source) {
         try {
-            log.noteCheckedForCopies(shown);
+            log.noteCheckedForCopies(source.lanes());
+            unnoted.remove(source.name());
         } catch (StoreException perhapsFull) {
-            // The note only spares other processes the search, and a full store must still be freed.
+            // A full log must still be freed. Only the row stores wait for the note.
+            unnoted.put(source.name(), source.lanes());
         }
     }
 

@@ -3,25 +3,29 @@ package io.fedcat.workers.collect;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Finds the tables that name a log's identity, although the list of locations gives them no way to that log. The catalog believes
  * any table about its log, and a collector would wait for ever for a hold that such a table cannot post. A table that this process
- * may not read, or that its list does not speak of, is believed.
+ * may not read, or that its list does not speak of, is believed. So is one whose bounds carry the checksums of this very log.
  */
 record FalseSharers(WorkerContext context) {
     /** The retention without them. */
@@ -44,7 +48,7 @@ record FalseSharers(WorkerContext context) {
             TableList page = await(context.client().tables(null, after, Limits.PAGE_SIZE));
             for (TableList.Entry other : page.tables()) {
                 String digest = Retention.Sharer.digestOf(identity, other.name());
-                if (digests.contains(digest) && hasNoWayTo(source, identity, other.name())) {
+                if (digests.contains(digest) && hasNoWayTo(source, log, identity, other.name())) {
                     falseOnes.add(digest);
                 }
                 after = other.name();
@@ -56,25 +60,38 @@ record FalseSharers(WorkerContext context) {
                 .toList());
     }
 
-    private boolean hasNoWayTo(Source log, String identity, TableName other) {
+    private boolean hasNoWayTo(Source log, LogStore store, String identity, TableName other) {
         AllowedLocations allowed = context.stores().allowedLocations();
         if (!allowed.speaksOf(other) || allowed.allows(other, log.location())) {
             return false;
         }
         Location own = new Location(log.location());
-        List<String> named = locationsOf(other, identity);
+        List<Source> named = sourcesOf(other, identity);
         return !named.isEmpty()
                 && named.stream()
-                        .noneMatch(place -> allowed.allows(other, place) && own.mayBeReachedAt(new Location(place)));
+                        .noneMatch(theirs -> hasRead(store, theirs)
+                                || (allowed.allows(other, theirs.location())
+                                        && own.mayBeReachedAt(new Location(theirs.location()))));
+    }
+
+    private static boolean hasRead(LogStore log, Source theirs) {
+        LaneBounds published = theirs.lanes();
+        try {
+            log.check(new LaneBounds(published.end(), published.end(), published.revision()));
+            return IntStream.range(0, published.count())
+                    .mapToObj(lane -> LaneRange.shownBy(theirs, lane))
+                    .anyMatch(range -> range.to() > 0 && log.isMarked(range));
+        } catch (MissingDataException otherRecords) {
+            return false;
+        }
     }
 
     /** It is empty if the table has let go of the log since the retention, or may not be read. */
-    private List<String> locationsOf(TableName table, String identity) {
+    private List<Source> sourcesOf(TableName table, String identity) {
         try {
             return await(context.client().cut(table)).table().sources().stream()
                     .filter(source -> source.kind() == SourceKind.LOG
                             && identity.equals(source.lanes().identity()))
-                    .map(Source::location)
                     .toList();
         } catch (CatalogException believedForThisRound) {
             return List.of();

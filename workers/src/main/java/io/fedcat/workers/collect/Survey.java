@@ -2,7 +2,6 @@ package io.fedcat.workers.collect;
 
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
@@ -25,7 +24,7 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
      *
      * @param table read after the retention, so that it shows every hand-off whose source is to be freed
      */
-    static Optional<Survey> of(WorkerContext context, Table table, Retention retention, RowSurvey rows) {
+    static Optional<Survey> of(WorkerContext context, Table table, Retention retention) {
         long lastToken = retention.lastToken();
         Map<String, Long> rowsInFiles = new HashMap<>();
         // A catalog that went back would otherwise blame a trimmed log, and the way out of that error loses rows.
@@ -41,18 +40,14 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
                 })
                 && passesEach(
                         context, table.sources(), source -> ConfirmedRows.requireRevisionsShown(context, table, source))
-                && passesEach(context, table.sources(), source -> {
-                    if (source.kind() == SourceKind.ROWS) {
-                        rows.require(table, source, retention);
-                    } else {
-                        context.stores().requireSound(table, source);
-                    }
-                });
+                && passesEach(
+                        context, table.sources(), source -> context.stores().requireSound(table, source));
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 
     /** Leaves each file store its counts of rows and bad records, which must precede freeing their other copies. Returns whether all took it. */
     boolean confirm() {
+        context.stores().postNamePlate(table);
         try {
             rowsInFiles.forEach((source, rows) ->
                     context.stores().files(table, table.source(source)).confirm(lastToken, rows));

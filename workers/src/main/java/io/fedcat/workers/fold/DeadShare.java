@@ -12,17 +12,31 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** How much of a file must be dead before it is written again. */
-public enum DeadShare {
+public final class DeadShare {
     /** A row is then written about five times for each that dies, and a scan reads at most a quarter more than it shows. */
-    A_FIFTH,
-    /** One row, as for a purge. */
-    ANY;
+    public static final DeadShare A_FIFTH = new DeadShare(null);
+
+    private final @Nullable DeadSet purged;
+
+    private DeadShare(@Nullable DeadSet purged) {
+        this.purged = purged;
+    }
+
+    /** One of these rows, for a purge. Later deaths do not count, or a busy table's files would be written again without end. */
+    public static DeadShare anyOf(DeadSet purged) {
+        return new DeadShare(purged);
+    }
+
+    boolean isOfAPurge() {
+        return purged != null;
+    }
 
     /** The first such files of a snapshot, up to about so many bytes. */
     List<DataFile> filesOf(Stores stores, Table table, Source source, Snapshot snapshot, long targetBytes) {
-        DeadSet dead = stores.deadRows().of(table);
+        DeadSet dead = purged != null ? purged : stores.deadRows().of(table);
         List<DataFile> chosen = new ArrayList<>();
         if (dead.isEmpty()) {
             return chosen;
@@ -33,9 +47,11 @@ public enum DeadShare {
             long bytes = 0;
             for (Iterator<DataFile> files = listed.iterator(); bytes < targetBytes && files.hasNext(); ) {
                 DataFile file = files.next();
-                long enough = this == ANY ? 1 : Math.max(1, (file.rows() + 4) / 5);
+                long enough = isOfAPurge() ? 1 : Math.max(1, (file.rows() + 4) / 5);
                 if (dead.mostIn(file) >= enough
-                        && stores.deadRows().mask(table, source, file).getLongCardinality() >= enough) {
+                        && stores.deadRows().mask(table, source, file).getLongCardinality() >= enough
+                        && (!isOfAPurge()
+                                || dead.hasAnyOf(stores.files(table, source).batches(file, none)))) {
                     chosen.add(file);
                     bytes += file.bytes();
                 }

@@ -122,6 +122,11 @@ public final class Folder extends Worker {
                     withDead,
                     context.stores().deadRows().of(table)));
         }
+        if (deadShare.isOfAPurge()) {
+            return store.scrubbedAt(base).isPresent()
+                    ? Optional.empty()
+                    : Optional.of(store.scrub(turn.token(), columns(table), base));
+        }
         Optional<Snapshot> compacted = targetBytes > 0 ? compacted(turn.token(), table, base) : Optional.empty();
         return compacted.isEmpty() && rewrites ? store.rewriteMisread(turn.token(), columns(table), base) : compacted;
     }

@@ -1,10 +1,13 @@
 package io.fedcat.workers.purge;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,8 +35,34 @@ final class Corrected {
         return version;
     }
 
+    void search(Leftovers found) {
+        if (version == 0) {
+            return;
+        }
+        Retention retention = found.retention();
+        Table table = found.table();
+        if (retention.horizon() < version || retention.paused()) {
+            found.waiting(
+                    "the row store holds what corrections replaced until the horizon has passed. It is at version %d, and the last one was at %d"
+                            .formatted(retention.horizon(), version));
+        }
+        found.sources(SourceKind.ROWS).forEach(found::noteKept);
+        long cached = TableCache.homeOf(table)
+                .map(home -> eraseFromCache(
+                        found.stores(), table, found.stores().files(table, home).cache(), retention.horizon()))
+                .orElse(0L);
+        if (cached > 0) {
+            found.waiting("%d cached files may hold what corrections replaced until the horizon has passed"
+                    .formatted(cached));
+        }
+        found.sources(SourceKind.LOG)
+                .forEach(log -> found.unreachable(
+                        "the log '%s' has the first form of rows that were corrected in the row store, until it loses those records"
+                                .formatted(log.name())));
+    }
+
     /** Deletes the suspect cached files that no retained cut reads whole, and counts the others. */
-    long eraseFromCache(Stores stores, Table table, CacheDirectory cache, long horizon) {
+    private long eraseFromCache(Stores stores, Table table, CacheDirectory cache, long horizon) {
         List<String> earlier = cache.listFiles().keySet().stream()
                 .filter(name -> name.endsWith(".parquet") && cache.versionOf(name) < version)
                 .toList();

@@ -60,6 +60,9 @@ final class Comparison {
     /** The table, less such files. */
     private final Optional<Table> readable;
 
+    /** The records that a log will show once they fit. To ingest a copy would double them. */
+    private DeadSet misfits = DeadSet.NONE;
+
     private final SortedMap<String, String> unreadable = new TreeMap<>();
 
     Comparison(KeptData data) {
@@ -132,7 +135,9 @@ final class Comparison {
             if (!isInDoubt && copies.count() == 0 && dead.size() == ownDead.size()) {
                 return;
             }
-            readable.ifPresent(table -> addShown(table, dead, origins, copies));
+            DeadSet.Builder unfit = new DeadSet.Builder();
+            readable.ifPresent(table -> addShown(table, dead, origins, copies, unfit));
+            misfits = unfit.build().minus(ownDead);
             List<RowCopy> group = new ArrayList<>();
             copies.forEachSorted(copy -> {
                 if (!group.isEmpty() && !group.get(0).group().equals(copy.group())) {
@@ -181,10 +186,10 @@ final class Comparison {
         };
     }
 
-    private void addShown(Table table, DeadSet dead, Sieve origins, Spill copies) {
+    private void addShown(Table table, DeadSet dead, Sieve origins, Spill copies, DeadSet.Builder unfit) {
         List<Integer> places =
                 IntStream.range(0, table.schema().columns().size()).boxed().toList();
-        new ShownRows(data.stores(), table)
+        new ShownRows(data.stores(), table, unfit::add)
                 .withOrigins(
                         origin -> isInDoubt || dead.contains(origin) || origins.mayHave(RowCopy.groupOf(origin)),
                         row -> {
@@ -221,6 +226,7 @@ final class Comparison {
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
                 boolean isOutdated = isInDoubt
+                        || misfits.contains(copy.origin())
                         || hasDied(copy) != Histories.Answer.NO
                         || newer.stream().anyMatch(row -> isSameRow(row, copy))
                         || deletions.stream().anyMatch(later -> later.token() > copy.token() && isSameRow(later, copy));

@@ -15,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -54,6 +56,9 @@ final class ExportColumns {
     private final List<ColumnType> types = new ArrayList<>();
     private final Map<String, Integer> byName = new HashMap<>();
 
+    /** The places of the further columns in which only nulls have been passed. They are not exported. */
+    private final Set<Integer> valueless = new HashSet<>();
+
     /**
      * @param table empty if it has been dropped
      * @param restores the first versions of those that the catalog has come through
@@ -80,11 +85,16 @@ final class ExportColumns {
                 .toList();
     }
 
-    /** They hold every value that has been passed so far. */
-    List<Column> all() {
+    /** The places of the columns that hold every value which has been passed so far. */
+    List<Integer> exported() {
         return IntStream.range(0, names.size())
-                .mapToObj(i -> new Column(i + 1, names.get(i), types.get(i), false))
+                .filter(place -> !valueless.contains(place))
+                .boxed()
                 .toList();
+    }
+
+    Column column(int place, int id) {
+        return new Column(id, names.get(place), types.get(place), false);
     }
 
     /** @param places of the row's values among the table's columns */
@@ -110,9 +120,19 @@ final class ExportColumns {
         }
         for (KeptRows.Value stored : others) {
             Object value = stored.value();
-            if (value != null) {
-                int place = placeOf(stored, value, values.keySet());
-                values.put(place, Optional.of(admit(place, value)));
+            // A null may be a correction of an older version. In a log's record it is only an absent key.
+            if (value != null || !stored.field().isEmpty()) {
+                // A column that the writer knew by another field only has the name of this one, which was dropped.
+                IntPredicate isNamesake = place -> !mapped.isEmpty()
+                        && row.token() > 0
+                        && place < own.size()
+                        && addedBy[place] > oldest
+                        && wasKnownTo(row, place);
+                int place = placeOf(stored, isNamesake.or(values::containsKey));
+                if (value != null && valueless.remove(place)) {
+                    types.set(place, typeOf(value));
+                }
+                values.put(place, Optional.ofNullable(value).map(present -> admit(place, present)));
             }
         }
         return values;
@@ -126,14 +146,18 @@ final class ExportColumns {
     }
 
     /** By the name that its writer had for it, under which an operator may have added the column again. */
-    private int placeOf(KeptRows.Value stored, Object value, Set<Integer> taken) {
+    private int placeOf(KeptRows.Value stored, IntPredicate isTaken) {
         String name = stored.name().replaceAll("[^A-Za-z0-9_]", "_");
         Integer place = byName.get(name.toLowerCase(Locale.ROOT));
-        while (place != null && taken.contains(place)) {
+        while (place != null && isTaken.test(place)) {
             name += "_";
             place = byName.get(name.toLowerCase(Locale.ROOT));
         }
-        return place == null ? add(name, typeOf(value)) : place;
+        if (place == null) {
+            place = add(name, STRING);
+            valueless.add(place);
+        }
+        return place;
     }
 
     private int add(String name, ColumnType type) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +91,7 @@ final class Exporter {
 
     private void addShownKeys(Table table, List<Integer> keys, Sieve wanted, Spill into) {
         List<Column> columns = keys.stream().map(table.schema().columns()::get).toList();
-        new ShownRows(data.stores(), table).withColumns(columns, row -> {
+        new ShownRows(data.stores(), table, misfit -> {}).withColumns(columns, row -> {
             String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
             if (wanted.mayHave(key)) {
                 into.add(new RowCopy(
@@ -110,14 +111,17 @@ final class Exporter {
     private long write(Verdict verdict, Spill copies) throws IOException {
         String name = verdict.name().toLowerCase(Locale.ROOT);
         Path draft = Files.createDirectory(directory.resolve("unfinished-" + name));
-        List<Column> values = comparison.columns().all();
+        List<Integer> places = comparison.columns().exported();
+        List<Column> values = IntStream.range(0, places.size())
+                .mapToObj(i -> comparison.columns().column(places.get(i), i + 1))
+                .toList();
         List<Column> columns = new ArrayList<>(values);
         columns.add(new Column(columns.size() + 1, ParquetFiles.KEPT_IN, ColumnType.of(ColumnType.Kind.STRING), false));
         columns.add(
                 new Column(columns.size() + 1, ParquetFiles.KEPT_TOKEN, ColumnType.of(ColumnType.Kind.LONG), false));
         DataReader<RowCopy> reader = copies.read();
         try {
-            ParquetFiles.load().write(draft, columns, () -> next(reader, values));
+            ParquetFiles.load().write(draft, columns, () -> next(reader, places, values));
         } finally {
             reader.close();
         }
@@ -125,7 +129,7 @@ final class Exporter {
         return copies.count();
     }
 
-    private static @Nullable Row next(DataReader<RowCopy> reader, List<Column> columns) {
+    private static @Nullable Row next(DataReader<RowCopy> reader, List<Integer> places, List<Column> columns) {
         RowCopy copy;
         try {
             copy = reader.readNext();
@@ -136,9 +140,12 @@ final class Exporter {
             return null;
         }
         @Nullable Object[] values = new Object[columns.size() + 2];
-        copy.values()
-                .forEach((place, text) -> text.ifPresent(present ->
-                        values[place] = Values.fit(present, columns.get(place).type())));
+        for (int i = 0; i < columns.size(); i++) {
+            ColumnType type = columns.get(i).type();
+            values[i] = copy.value(places.get(i))
+                    .map(text -> Values.fit(text, type))
+                    .orElse(null);
+        }
         values[columns.size()] = copy.place();
         values[columns.size() + 1] = copy.token();
         return Row.of(copy.origin(), 0, values);

@@ -22,6 +22,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
@@ -30,8 +31,11 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -47,6 +51,7 @@ final class KeptData implements AutoCloseable {
     private final Stores stores;
     private final boolean isQuarantined;
     private final List<Place> places = new ArrayList<>();
+    private final Map<Long, NamePlates.Plate> lostNamesakes = new HashMap<>();
 
     /** @param departed is empty for a source that the table has */
     record Place(
@@ -80,6 +85,10 @@ final class KeptData implements AutoCloseable {
         this.isQuarantined = known.isEmpty() && table.isPresent();
         try {
             addPresentSources();
+            if (toDiscard) {
+                table.ifPresent(this::takeOverLaterStores);
+            }
+            table.ifPresent(present -> addLostNamesakes(present, tag.restoredAt()));
             for (Retention.Departed source : retention.departed()) {
                 // The store of one that was freed may be gone.
                 if (!source.freed()) {
@@ -107,6 +116,52 @@ final class KeptData implements AutoCloseable {
                 places.add(new Place(source.name(), store, lanes, source.mapping(), Optional.empty()));
             }
         }
+    }
+
+    /** One that was attached again after a restore keeps nothing until then. */
+    private void takeOverLaterStores(Table present) {
+        present.sources().stream()
+                .filter(source -> source.kind() != SourceKind.LOG)
+                .forEach(source -> stores.takeOverIfRestored(present, source));
+    }
+
+    /** A table that was created after the backup has another id than the one that was created in its place, and so other directories. */
+    private void addLostNamesakes(Table present, long restoredAt) {
+        if (present.id() < restoredAt || restoredAt == 0 || present.editStore().isEmpty()) {
+            return;
+        }
+        Set<Long> known = Stream.concat(
+                        retention.stores().stream().map(Retention.Store::tableId),
+                        retention.departed().stream().map(Retention.Departed::tableId))
+                .collect(Collectors.toSet());
+        for (NamePlates.Plate lost :
+                stores.files(present, present.editStore().get()).namePlates().all()) {
+            for (Source source : present.sources()) {
+                if (lost.tableId() < restoredAt
+                        && !known.contains(lost.tableId())
+                        && source.kind() != SourceKind.LOG
+                        && !source.showsAttachedTable()) {
+                    Retention.Departed gone = new Retention.Departed(
+                            retention.version(),
+                            restoredAt,
+                            lost.tableId(),
+                            source.name(),
+                            source.kind(),
+                            source.location());
+                    Store store = stores.openToVacate(retention.catalogId(), present.name(), gone, restoredAt);
+                    places.add(new Place(source.name(), store, LaneBounds.NONE, List.of(), Optional.of(gone)));
+                    lostNamesakes.put(lost.tableId(), lost);
+                }
+            }
+        }
+    }
+
+    /** For a row store of a table that a restore has lost, the names of its columns by their fields. */
+    Map<String, String> columnsIn(Place place) {
+        return place.departed()
+                .map(gone -> lostNamesakes.get(gone.tableId()))
+                .map(plate -> plate.columns().get(place.source()))
+                .orElse(Map.of());
     }
 
     private static <T> Optional<T> unless(Set<ErrorCode> refusals, Supplier<T> read) {
@@ -215,8 +270,11 @@ final class KeptData implements AutoCloseable {
             throw new RecoveryRefusedException(
                     "nothing was discarded, because what is kept changed while its rows were counted. Run this again");
         }
-        List<Place> keeping =
-                places.stream().filter(place -> !keptIn(place).isEmpty()).toList();
+        List<Place> keeping = places.stream()
+                .filter(place -> !keptIn(place).isEmpty())
+                // A file store's name plate leads to the others, so it goes last.
+                .sorted(Comparator.comparing(place -> place.store() instanceof FileStore))
+                .toList();
         if (retention.paused()
                 && keeping.stream().anyMatch(place -> place.departed().isPresent())) {
             throw new RecoveryRefusedException(

@@ -1,5 +1,6 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
@@ -20,11 +21,13 @@ import io.fedcat.workers.recovery.KeptData.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Reads all that a discard would let a collector free. After a salvage that includes what has been handed off, which may be the last
@@ -136,7 +139,7 @@ final class KeptReader {
     private void readDeparted(Place place, boolean isSalvaged, KeptRows into) {
         Retention.Departed gone = place.departed().orElseThrow();
         if (place.store() instanceof RowStore rows) {
-            rows.readKept(LaneBounds.NONE, isSalvaged, into);
+            rows.readKept(LaneBounds.NONE, isSalvaged, naming(data.columnsIn(place), into));
         } else if (place.store() instanceof FileStore files) {
             // One that was attached again under its name has the same directory.
             FileBounds shown = presentSource(gone.tableId(), gone.source())
@@ -164,11 +167,29 @@ final class KeptReader {
 
     private void readFormerLog(Retention.Departed gone, LogStore log, boolean isSalvaged, KeptRows into) {
         LaneVector ends = log.ends(1);
-        LaneVector from = isSalvaged ? LaneVector.zeros(ends.size()) : log.keptFrom(ends.size(), true);
+        List<FormerSource> known = data.formerSources().stream()
+                .filter(former -> former.name().equals(gone.source())
+                        && former.takenBelow().size() > 0)
+                .toList();
+        boolean knowsWhatMoved = !known.isEmpty() && !freshMapping(gone).isEmpty();
+        LaneVector from =
+                isSalvaged && !knowsWhatMoved ? LaneVector.zeros(ends.size()) : log.keptFrom(ends.size(), true);
         List<Field> mapping = freshMapping(gone);
         if (!mapping.isEmpty()) {
             Source source = new Source(gone.source(), gone.kind(), gone.location(), 0, mapping, LaneBounds.NONE);
-            records(source, log, into).read(from, ends);
+            KeptRecords records = records(source, log, into);
+            records.read(from, ends);
+            if (isSalvaged) {
+                known.forEach(former -> records.read(
+                        former.takenFrom(),
+                        LaneVector.of(IntStream.range(
+                                        0,
+                                        Math.min(
+                                                ends.size(), former.takenBelow().size()))
+                                .mapToLong(lane -> Math.min(
+                                        ends.get(lane), former.takenBelow().get(lane)))
+                                .toArray())));
+            }
         } else if (!from.hasReached(ends)) {
             into.unreadable(
                     gone.location(), "its table was dropped, so nothing says what the columns of its records are");
@@ -192,5 +213,25 @@ final class KeptReader {
                 data.formerSources(),
                 histories.apply(present.id()).suspects(),
                 into);
+    }
+
+    private static KeptRows naming(Map<String, String> columnsByField, KeptRows into) {
+        return new KeptRows() {
+            @Override
+            public void add(Kept row) {
+                List<KeptRows.Value> values = row.values().stream()
+                        .map(stored -> new KeptRows.Value(
+                                stored.field(),
+                                columnsByField.getOrDefault(stored.field(), stored.name()),
+                                stored.value()))
+                        .toList();
+                into.add(new Kept(row.place(), row.origin(), row.token(), row.restoredAt(), row.deleted(), values));
+            }
+
+            @Override
+            public void unreadable(String place, String why) {
+                into.unreadable(place, why);
+            }
+        };
     }
 }

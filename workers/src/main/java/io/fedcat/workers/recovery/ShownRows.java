@@ -29,9 +29,11 @@ import java.util.stream.Stream;
 
 /**
  * The rows that a cut shows, and the records that its logs have yet to publish. Those count as shown, since their copies in kept files would
- * otherwise be ingested, and then be published as well. A record that cannot be read counts as not shown.
+ * otherwise be ingested, and then be published as well.
+ *
+ * @param onMisfit is told of each record that does not fit the schema. It is not shown, but will be once it fits.
  */
-record ShownRows(Stores stores, Table table) {
+record ShownRows(Stores stores, Table table, Consumer<Origin> onMisfit) {
     /** Passes on every row whose origin is wanted, and perhaps others, with all of its values. So it does the dead ones that are still stored. */
     void withOrigins(Predicate<Origin> wanted, Consumer<Row> action) {
         TableScan origins = TableScan.of(table).select(List.of());
@@ -67,7 +69,13 @@ record ShownRows(Stores stores, Table table) {
             }
             return;
         }
-        Projection columns = Projection.of(table, source, scan.columns());
+        Projection plain = Projection.of(table, source, scan.columns());
+        Projection columns = source.kind() != SourceKind.LOG
+                ? plain
+                : plain.asking((lane, position, why, raw) -> {
+                    onMisfit.accept(new Origin(source.name(), lane, position));
+                    return false;
+                });
         List<LaneRange> ranges = new ArrayList<>();
         IntStream.range(0, source.lanes().count()).forEach(lane -> ranges.add(LaneRange.shownBy(source, lane)));
         LaneStore store = (LaneStore) stores.open(table, source);

@@ -111,6 +111,9 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
                 throw new NoticeException(source, e);
             }
         }
+        if (!(change instanceof RelocateSource)) {
+            postBesideTheFiles(table, version, change, posted);
+        }
         Outcome<Receipt.Committed> outcome = submit(table, noticeable.asNoticed());
         if (outcome instanceof Outcome.Refused) {
             tidy(posted, Notices::withdraw);
@@ -130,6 +133,22 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
                         newFrom)
                 : Optional.empty();
         return returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
+    }
+
+    /** A log's board may be lost, and then be begun again by the old catalog's workers without a trace. */
+    private void postBesideTheFiles(Table table, long version, Change change, Map<Notices, Notices.Notice> posted) {
+        table.editStore().ifPresent(home -> {
+            try {
+                stores.requireMarker(table, home);
+                Notices notices = new Notices(stores, table, home);
+                posted.put(notices, notices.post(version, textOf(change)));
+            } catch (StoreException e) {
+                LOG.warn(
+                        "only the logs have the notice, because '{}' could not take it: {}",
+                        home.name(),
+                        e.getMessage());
+            }
+        });
     }
 
     private static List<Source> placesFor(Table table, Change change) {

@@ -2,6 +2,7 @@ package io.fedcat.engines.restore;
 
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Traces;
@@ -28,12 +29,16 @@ record Rivals(Table table, Source source, Traces traces, long restoredAt) {
     }
 
     /** A backup that is restored beside a living catalog names that catalog's stores. */
-    Optional<String> stillAtWork() {
+    Optional<String> stillAtWork(Stores stores) {
         Instant restore = Instant.EPOCH.plus(restoredAt, ChronoUnit.MICROS);
+        // A log has no traces of its own, but an ingest stamps its records.
         return traces.lastOlderWrite()
+                .or(() -> Optional.of(restore.plus(CLOCK_SKEW).plusMillis(1))
+                        .filter(time -> source.kind() == SourceKind.LOG
+                                && new LaterChanges(stores, table, source).wasIngestedSince(time)))
                 .filter(time -> time.isAfter(restore.plus(CLOCK_SKEW)))
                 .map(time ->
-                        ("'%s' is still in use: the catalog that was backed up wrote to it at %s, after the restore at %s."
+                        ("'%s' is still in use: the catalog that was backed up wrote to it at %s or later, after the restore at %s."
                                         + " Lifting the quarantine would shut that catalog out of its stores. If it has stopped, or if"
                                         + " the store was copied since the restore, run: fedcat backup accept %s --yes")
                                 .formatted(source.name(), time, restore, table.name()));

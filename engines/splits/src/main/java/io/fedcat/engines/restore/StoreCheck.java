@@ -47,11 +47,11 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
             try {
                 LaterChanges later = new LaterChanges(stores, table, source);
                 notices.addAll(later.noticed());
-                if (unnoticed && source.kind() == SourceKind.LOG && missing.isEmpty()) {
+                if (source.kind() == SourceKind.LOG && missing.isEmpty() && (unnoticed || later.mayHaveLostNotices())) {
                     later.unstamped().ifPresent(conflicts::add);
                 }
                 Rivals rivals = Rivals.of(stores, table, source, version);
-                rivals.withHigherNumbers().or(rivals::stillAtWork).ifPresent(conflicts::add);
+                rivals.withHigherNumbers().or(() -> rivals.stillAtWork(stores)).ifPresent(conflicts::add);
             } catch (StoreException e) {
                 missing.add("'%s' cannot be listed: %s".formatted(source.name(), e.getMessage()));
             }

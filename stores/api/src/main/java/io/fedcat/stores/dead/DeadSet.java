@@ -66,6 +66,18 @@ public final class DeadSet {
         return isEmpty() ? batches : batches.map(this::dropFrom);
     }
 
+    /** It closes the reader. */
+    public boolean hasAnyOf(BatchReader batches) {
+        try (batches) {
+            for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                if (dropFrom(batch).size() < batch.size()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     public Batch dropFrom(Batch batch) {
         BitSet dead = new BitSet();
         Block block = null;

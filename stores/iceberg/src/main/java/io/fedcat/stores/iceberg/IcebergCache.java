@@ -16,7 +16,6 @@ import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.cache.Sieve;
 import io.fedcat.stores.cache.Slices;
 import io.fedcat.stores.cache.Voucher;
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
@@ -31,7 +30,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.Comparator;
@@ -313,7 +311,7 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public void writeHead(String name, byte[] content) {
-        createDirectory(heads);
+        layout.createIfLocal(heads);
         write(heads + prefix(0) + name, content);
     }
 
@@ -503,20 +501,10 @@ final class IcebergCache implements CacheDirectory {
         deletions.forEach(Futures::await);
     }
 
-    /** It is made for each file, since anyone may delete it. */
-    private void createDirectory(String directory) {
-        try {
-            if (isLocal) {
-                Disk.createDirectories(Path.of(directory));
-            }
-        } catch (IOException e) {
-            throw new StoreException("could not create " + directory, e);
-        }
-    }
-
     /** Names sort by version, and then by the writer's clock. */
     private String newPath(String directory, long version, String suffix) {
-        createDirectory(directory);
+        // It is made for each file, since anyone may delete it.
+        layout.createIfLocal(directory);
         HexFormat hex = HexFormat.of();
         return directory
                 + prefix(version)

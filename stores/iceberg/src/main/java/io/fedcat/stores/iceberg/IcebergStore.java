@@ -10,6 +10,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.FileAccess;
 import io.fedcat.stores.FileBytes;
+import io.fedcat.stores.FileInventory;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
@@ -55,6 +56,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -420,23 +422,33 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public IcebergNamePlates namePlates() {
+        return new IcebergNamePlates(io, layout, tenancy);
+    }
+
+    @Override
     public SavedEdits savedEdits() {
         return editNotes;
     }
 
     @Override
-    public List<String> everyFileOfRows() {
+    public FileInventory inventory() {
+        return new IcebergInventory(io, layout);
+    }
+
+    @Override
+    public Snapshot scrub(long token, Projection columns, Snapshot base) {
+        admit(token);
+        StoredSnapshot stored = load(base);
         return attempt(
-                "list",
-                () -> Stream.of(
-                                layout.dataDirectory(),
-                                layout.home() + "/cache/files/",
-                                layout.home() + "/cache/renumbered/")
-                        .flatMap(directory ->
-                                StreamSupport.stream(io.listPrefix(directory).spliterator(), false))
-                        .map(FileInfo::location)
-                        .filter(path -> path.endsWith(".parquet"))
-                        .toList());
+                "compact",
+                () -> readBack.snapshot(
+                        next(token, columns, stored).scrubbed(stored.droppedRows()), stored.listings(), 0));
+    }
+
+    @Override
+    public OptionalLong scrubbedAt(Snapshot snapshot) {
+        return load(snapshot).scrubbedAt();
     }
 
     @Override
@@ -500,6 +512,7 @@ final class IcebergStore implements FileStore {
             if (keptBelow == 0) {
                 // An export needs them to tell which of the kept rows are dead.
                 editNotes.delete(mayGo);
+                namePlates().remove();
             }
             Stream.concat(badRecords().names().stream(), badRecords().lost().stream())
                     .filter(name -> FileToken.of(name).stream().anyMatch(mayGo))

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
@@ -12,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table's files go: {@code <location>/fedcat/<catalog id>-<table id>-<source>/}. A catalog never reuses
@@ -24,13 +26,15 @@ final class Layout {
     private final String location;
     private final boolean isLocal;
     private final String home;
+    private final @Nullable String marker;
     private volatile boolean created;
 
     Layout(Tenancy tenancy) {
-        this(tenancy.location(), tenancy.directoryName());
+        this(tenancy.location(), tenancy.directoryName(), tenancy.identity());
     }
 
-    private Layout(Location root, String directoryName) {
+    private Layout(Location root, String directoryName, @Nullable String marker) {
+        this.marker = marker;
         this.location = rootOf(root);
         this.home = location + "/fedcat/" + directoryName;
         // An object store has no directories.
@@ -104,9 +108,7 @@ final class Layout {
     }
 
     String newFence(long token) {
-        if (isLocal) {
-            create(List.of(fences()));
-        }
+        createIfLocal(fences());
         return fences() + newName(token, ".fence");
     }
 
@@ -115,9 +117,7 @@ final class Layout {
     }
 
     String newKeepMark(long token) {
-        if (isLocal) {
-            create(List.of(keepMarks()));
-        }
+        createIfLocal(keepMarks());
         return keepMarks() + newName(token, ".keep");
     }
 
@@ -126,9 +126,7 @@ final class Layout {
     }
 
     String newNote(String name) {
-        if (isLocal) {
-            create(List.of(board()));
-        }
+        createIfLocal(board());
         return board() + name;
     }
 
@@ -137,9 +135,7 @@ final class Layout {
     }
 
     String newBadRecords(long token, String suffix) {
-        if (isLocal) {
-            create(List.of(badRecords()));
-        }
+        createIfLocal(badRecords());
         return badRecords() + newName(token, suffix);
     }
 
@@ -148,9 +144,7 @@ final class Layout {
     }
 
     String newSigner(String name) {
-        if (isLocal) {
-            create(List.of(signers()));
-        }
+        createIfLocal(signers());
         return signers() + name;
     }
 
@@ -159,9 +153,7 @@ final class Layout {
     }
 
     String newConfirmation(long token, long rows) {
-        if (isLocal) {
-            create(List.of(confirmations()));
-        }
+        createIfLocal(confirmations());
         return confirmations() + FileToken.prefix(token) + rows;
     }
 
@@ -170,9 +162,7 @@ final class Layout {
     }
 
     String newEditNote(long token, String suffix) {
-        if (isLocal) {
-            create(List.of(editNotes()));
-        }
+        createIfLocal(editNotes());
         return editNotes() + newName(token, suffix);
     }
 
@@ -189,7 +179,7 @@ final class Layout {
     Layout around(String dataDirectory) {
         String below = home.substring(location.length()) + "/data/";
         return new Layout(
-                new Location(dataDirectory.substring(0, dataDirectory.length() - below.length())), nameOf(home));
+                new Location(dataDirectory.substring(0, dataDirectory.length() - below.length())), nameOf(home), null);
     }
 
     static boolean isMoversManifest(String path) {
@@ -228,7 +218,7 @@ final class Layout {
 
     private String pathToWrite(String directory, String name) {
         if (!created) {
-            create(directories());
+            directories().forEach(this::createIfLocal);
             created = true;
         }
         return home + "/" + directory + "/" + name;
@@ -238,11 +228,16 @@ final class Layout {
         return FileToken.prefix(token) + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
     }
 
-    private void create(List<String> directories) {
+    /** Every directory of a file store is made here, so none is made in an empty mount point. */
+    void createIfLocal(String directory) {
+        if (!isLocal) {
+            return;
+        }
+        if (marker != null) {
+            new StoreMarker(marker).requireIn(Path.of(location));
+        }
         try {
-            for (String directory : directories) {
-                Disk.createDirectories(Path.of(directory));
-            }
+            Disk.createDirectories(Path.of(directory));
         } catch (IOException e) {
             throw new StoreException("could not create " + home, e);
         }

@@ -15,6 +15,7 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -124,6 +125,19 @@ final class NextSnapshot implements TableOperations {
                 .setProperties(Map.of(StoredSnapshot.DROPPED_ROWS, Long.toString(droppedRows)))
                 .build();
         return replacing(files, replacements);
+    }
+
+    Snapshot scrubbed(long droppedRows) {
+        current = TableMetadata.buildFrom(current)
+                .setProperties(Map.of(
+                        StoredSnapshot.SCRUBBED_ROWS,
+                        Long.toString(droppedRows),
+                        StoredSnapshot.SCRUBBED_AT,
+                        Long.toString(token)))
+                .build();
+        return save(table().rewriteManifests()
+                .rewriteIf(ManifestFile::hasDeletedFiles)
+                .clusterBy(file -> 0));
     }
 
     private static TableMetadata.Builder from(StoredSnapshot base) {

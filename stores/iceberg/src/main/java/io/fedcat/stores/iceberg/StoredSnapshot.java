@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -20,6 +21,11 @@ import org.apache.iceberg.io.FileIO;
  */
 record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     static final String DROPPED_ROWS = "fedcat.dropped-rows";
+
+    /** What {@link #DROPPED_ROWS} was at the last scrub. */
+    static final String SCRUBBED_ROWS = "fedcat.scrubbed-rows";
+
+    static final String SCRUBBED_AT = "fedcat.scrubbed-at";
 
     /**
      * Writes the metadata file of a table's current snapshot, and returns its path.
@@ -65,6 +71,13 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     /** How many dead rows compactions have left out so far. Without them, a sound catalog would look like one that has gone back. */
     long droppedRows() {
         return table.propertyAsLong(DROPPED_ROWS, 0);
+    }
+
+    /** See {@link io.fedcat.stores.FileStore#scrubbedAt}. */
+    OptionalLong scrubbedAt() {
+        return droppedRows() == table.propertyAsLong(SCRUBBED_ROWS, 0)
+                ? OptionalLong.of(table.propertyAsLong(SCRUBBED_AT, 0))
+                : OptionalLong.empty();
     }
 
     List<Listing> listings() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -169,10 +170,10 @@ final class Fields {
         }
     }
 
-    /** The fields that take up room and are not among {@code mapped}. */
-    List<String> unused(Set<String> mapped) {
+    /** The fields that take up room and are not needed. */
+    List<String> unused(Predicate<String> isNeeded) {
         return entries.keySet().stream()
-                .filter(name -> !is(name, State.DROPPED) && !mapped.contains(name))
+                .filter(name -> !is(name, State.DROPPED) && !isNeeded.test(name))
                 .toList();
     }
 

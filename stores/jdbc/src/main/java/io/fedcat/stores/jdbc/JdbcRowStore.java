@@ -45,6 +45,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,9 +57,6 @@ final class JdbcRowStore implements RowStore {
 
     /** The restore for which every lane was last seen to have been taken over. Each transaction still tests its own lane. */
     private volatile long takenOverFor;
-
-    /** By lane, the position below which the next {@link #spotCheck} counts. */
-    private final Map<Integer, Long> uncheckedBelow = new ConcurrentHashMap<>();
 
     private final Map<Integer, KnownCorrections> corrections = new ConcurrentHashMap<>();
 
@@ -252,30 +250,10 @@ final class JdbcRowStore implements RowStore {
     public void requireHeld(LaneRange range) {
         if (range.revision() > 0) {
             read(range, versions -> {
-                versions.requireHeld(range, range);
+                versions.requireHeld(range);
                 return true;
             });
         }
-    }
-
-    @Override
-    public void spotCheck(LaneRange range, long mostPositions) {
-        long next = uncheckedBelow.getOrDefault(range.lane(), 0L);
-        LaneRange rest = next > range.from() && range.length() > mostPositions ? range.upTo(next) : range;
-        LaneRange part = rest.onFrom(rest.to() - mostPositions);
-        if (range.revision() > 0) {
-            read(range, versions -> {
-                versions.requireHeld(range, part);
-                return true;
-            });
-        }
-        // Not after a failure, so that damage that was found once is found again.
-        uncheckedBelow.put(range.lane(), part.from());
-    }
-
-    @Override
-    public long endAt(int lane, long revision) {
-        return read(new LaneRange(lane, 0, 0, revision), versions -> versions.endAt(revision));
     }
 
     @Override
@@ -381,7 +359,7 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public long collect(Retention retention) {
+    public long collect(Retention retention, Predicate<String> spares) {
         LaneVector start = tenancy.lowest(retention, Retention.Store::start);
         LaneVector revision = tenancy.lowest(retention, Retention.Store::revision);
         Set<String> fields = tenancy.retainedBy(retention).stream()
@@ -391,7 +369,8 @@ final class JdbcRowStore implements RowStore {
         NoRoomException full = null;
         for (int lane :
                 IntStream.range(0, start.size()).filter(database::exists).toArray()) {
-            Versions.Kept kept = new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
+            Versions.Kept kept = new Versions.Kept(
+                    retention.version(), start.get(lane), revision.get(lane), spares.or(fields::contains));
             corrections.remove(lane);
             try {
                 freed += new LaneCollector(tenancy, dialect, database).collectEvenIfFull(lane, kept);

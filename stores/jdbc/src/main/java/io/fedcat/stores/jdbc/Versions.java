@@ -60,7 +60,7 @@ final class Versions {
     private final LaneState state;
 
     /** What the versions from the horizon to {@code version} use of the lane. */
-    record Kept(long version, long start, long revision, Set<String> fields) {}
+    record Kept(long version, long start, long revision, Predicate<String> fields) {}
 
     Versions(Transaction sql, LaneState state) {
         this.sql = sql;
@@ -227,17 +227,12 @@ final class Versions {
                 : new Stretch(range, found);
     }
 
-    /** See {@link io.fedcat.stores.RowStore#endAt}. */
-    long endAt(long revision) throws SQLException {
-        return (revision < state.keptRevision() ? state.oldestKept() : state.newestUpTo(revision)).end();
-    }
-
-    /** See {@link io.fedcat.stores.RowStore#requireHeld}. It counts only the rows of a part of the range. */
-    void requireHeld(LaneRange range, LaneRange part) throws SQLException {
+    /** See {@link io.fedcat.stores.RowStore#requireHeld}. */
+    void requireHeld(LaneRange range) throws SQLException {
         if (range.length() > 0) {
             state.requireRange(range);
-            for (long from = part.from(); from < part.to(); from += COUNTED_POSITIONS) {
-                requireVersions(part.onFrom(from).upTo(from + COUNTED_POSITIONS));
+            for (long from = range.from(); from < range.to(); from += COUNTED_POSITIONS) {
+                requireVersions(range.onFrom(from).upTo(from + COUNTED_POSITIONS));
             }
         } else if (range.revision() >= state.keptRevision()) {
             state.requireRevision(range.revision());

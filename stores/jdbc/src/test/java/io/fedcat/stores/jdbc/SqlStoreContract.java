@@ -76,17 +76,11 @@ abstract class SqlStoreContract extends RowStoreContract {
     }
 
     @Test
-    void spotChecksReachEveryRowInTurnAndStayAtDamage() throws SQLException, IOException {
+    void theSurveyCountsEveryRow() throws SQLException, IOException {
         fill();
         tamper("DELETE FROM versions WHERE fedcat_position = 0");
-        RowStore store = open();
 
-        store.spotCheck(SHOWN, 2);
-        store.spotCheck(SHOWN, 2);
-
-        for (int again = 0; again < 2; again++) {
-            assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> store.spotCheck(SHOWN, 2));
-        }
+        assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> open().requireHeld(SHOWN));
     }
 
     @Test

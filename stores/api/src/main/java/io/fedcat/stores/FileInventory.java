@@ -1,0 +1,16 @@
+package io.fedcat.stores;
+
+import java.util.List;
+
+/** What a file store's listings have for its table, in use or not. It is for one purge, and remembers where the store has been. */
+public interface FileInventory {
+    /**
+     * The paths of all Parquet files, with those of the cache and those at former locations.
+     *
+     * @throws io.fedcat.stores.error.StoreException if any of these places cannot be seen
+     */
+    List<String> filesOfRows();
+
+    /** Whether a snapshot is left that was written under a lower token. */
+    boolean hasSnapshotBelow(long token);
+}

@@ -1,0 +1,46 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.FileInventory;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/** Only manifests lead to former locations, so all are read once, when it is made. */
+final class IcebergInventory implements FileInventory {
+    private final SupportsPrefixOperations io;
+    private final Layout layout;
+    private final List<FormerLocation> formers;
+
+    IcebergInventory(SupportsPrefixOperations io, Layout layout) {
+        this.io = io;
+        this.layout = layout;
+        this.formers = FormerLocation.allOf(io, layout);
+    }
+
+    @Override
+    public List<String> filesOfRows() {
+        DataFileCensus census = new DataFileCensus(io, layout);
+        List<String> paths = new ArrayList<>();
+        for (String directory : List.of(
+                layout.dataDirectory(), layout.home() + "/cache/files/", layout.home() + "/cache/renumbered/")) {
+            census.namesIn(directory).forEach(name -> paths.add(directory + name));
+        }
+        for (FormerLocation former : formers) {
+            FormerLocation.requireThere(io, former.layout());
+            String directory = former.layout().dataDirectory();
+            census.namesIn(directory).stream()
+                    .filter(former.names()::contains)
+                    .forEach(name -> paths.add(directory + name));
+        }
+        return paths.stream().filter(path -> path.endsWith(".parquet")).sorted().toList();
+    }
+
+    @Override
+    public boolean hasSnapshotBelow(long token) {
+        return new DataFileCensus(io, layout)
+                .namesIn(layout.metadataDirectory()).stream()
+                        .anyMatch(name -> name.endsWith(".metadata.json")
+                                && FileToken.of(name).orElse(token) < token);
+    }
+}

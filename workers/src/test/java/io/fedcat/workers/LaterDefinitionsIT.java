@@ -1,0 +1,180 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.engines.restore.StoreCheck;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.fixture.Exported;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.recovery.TableRecovery;
+import io.fedcat.workers.turn.NoticedChanges;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables, stores and columns that a backup or a snapshot does not know. */
+class LaterDefinitionsIT extends OnOwnCatalog {
+    @Test
+    void theRowsOfATableThatCameAfterTheBackupAreFoundByItsSuccessor() throws IOException {
+        CreateTable creation = shipments.creation();
+        shipments.drop();
+        backUp();
+        shipments.commit(creation);
+        insert("edited", 100);
+        shipments.ingest(ROWS, 2);
+        restore();
+        shipments.commit(creation);
+
+        Exported exported = export();
+        assertThat(exported.rows("missing"))
+                .extracting(row -> row.get("status"))
+                .containsExactlyInAnyOrder("edited", "loaded 0", "loaded 1");
+        exported.ingestInto(LOG);
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(exported.counts()));
+
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(0L, 1L, 100L);
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+        assertThat(Volumes.filesIn(dir.resolve(FILES), "/data/")).isEmpty();
+    }
+
+    @Test
+    void aDiscardCountsTheRowsOfAStoreThatWasAttachedAgain() {
+        shipments.commit(new DetachSource(shipments.name(), schemaId(), ROWS));
+        backUp();
+        SourceSpec later = SourceSpec.rows("later", dir.resolve("later").toString(), 1);
+        shipments.commit(new AttachSource(shipments.name(), schemaId(), later));
+        shipments.ingest("later", 2);
+        restoreAndCheck();
+        shipments.commit(new AttachSource(shipments.name(), schemaId(), later));
+
+        assertThatThrownBy(() -> Exported.recovery(shipments).discard(TableRecovery.GiveUp.NOTHING))
+                .hasMessageContaining("--give-up 2");
+    }
+
+    @Test
+    void aLostColumnsCorrectionToNullIsTheNewestVersion() {
+        backUp();
+        shipments.alter(new SchemaEdit.Add("note", ColumnType.parse("string"), false));
+        new Ingester(shipments.context("ingest"), ROWS).write(List.of(Map.of("id", 2L, "note", "wrong")));
+        shipments.correct(Correction.update(Map.of("id", 2L), Collections.singletonMap("note", null)));
+        restoreAndCheck();
+
+        assertThat(export().rows("missing")).containsExactly(Map.of("id", 2L));
+    }
+
+    @Test
+    void aRecordThatWaitsForAWideningIsNotMissing() {
+        useATableWithoutAKey();
+        backUp();
+        shipments.alter(new SchemaEdit.Widen("weight", ColumnType.parse("long")));
+        new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 2L, "weight", 1L << 40)));
+        restoreAndCheck();
+
+        Exported exported = export();
+        assertThat(exported.rows("missing")).isEmpty();
+        assertThat(exported.rows("other")).hasSize(1);
+    }
+
+    @Test
+    void aDroppedColumnsValuesDoNotGoToItsNamesake() throws IOException {
+        shipments.ingest(ROWS, 1);
+        shipments.move(ROWS, FILES);
+        shipments.fold();
+        shipments.alter(new SchemaEdit.Drop("status"));
+        shipments.alter(new SchemaEdit.Add("status", ColumnType.parse("string"), false));
+        for (Path snapshot : Volumes.filesIn(dir, "metadata.json$")) {
+            Files.delete(snapshot);
+        }
+
+        assertThat(Exported.afterSalvage(shipments, dir).rows("missing"))
+                .containsExactly(Map.of("id", 0L, "weight", 0, "status_", "loaded 0"));
+    }
+
+    @Test
+    void recordsThatWereDiscardedWithTheirLogAreNotMissing() throws IOException {
+        shipments.handOff(1);
+        shipments.ingest(LOG, 1);
+        shipments.commit(new DetachSource(shipments.name(), schemaId(), LOG, true));
+        Files.delete(Volumes.filesIn(dir, "/data/.*parquet$").get(0));
+
+        assertThat(Exported.afterSalvage(shipments, dir).rows("missing"))
+                .extracting(row -> row.get("id"))
+                .containsExactly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyThatWasUsedAgainFailsTheCheckThoughTheHoldsWereLost(boolean theTableJoinedAgain) throws IOException {
+        shipments.ingest(LOG, 1);
+        backUp();
+        shipments.alter(new SchemaEdit.Drop("status"));
+        shipments.alter(new SchemaEdit.Add("note", ColumnType.parse("string"), false));
+        new NoticedChanges(shipments.client(), shipments.stores(), "operator")
+                .commit(
+                        shipments.table(),
+                        new Alter(shipments.name(), schemaId(), List.of(new SchemaEdit.Remap("note", LOG, "status"))))
+                .orThrow();
+        shipments.produce(1);
+        Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+        if (theTableJoinedAgain) {
+            shipments.stores().join(shipments.table(), shipments.table().source(LOG), schemaId());
+        } else {
+            for (Path notice : Volumes.filesIn(dir.resolve(FILES), "/notices/")) {
+                Files.delete(notice);
+            }
+        }
+        restore();
+
+        assertThat(Exported.recovery(shipments).check().passed()).isFalse();
+    }
+
+    @Test
+    void anIngestIntoTheLogAfterTheRestoreShowsThatTheOldCatalogLives() {
+        shipments.ingest(LOG, 1);
+        Table backedUp = shipments.table();
+        long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        long aMinute = 60_000_000;
+        shipments.produce(1);
+        assertThat(StoreCheck.beforeTakeover(shipments.stores(), backedUp, now - aMinute, backedUp.changedAt(), false)
+                        .passed())
+                .isTrue();
+
+        shipments.ingest(LOG, 1);
+        assertThat(StoreCheck.beforeTakeover(
+                                shipments.stores(), backedUp, now + 10 * aMinute, backedUp.changedAt(), false)
+                        .passed())
+                .isTrue();
+        assertThat(StoreCheck.beforeTakeover(shipments.stores(), backedUp, now - aMinute, backedUp.changedAt(), false)
+                        .conflicts())
+                .singleElement()
+                .asString()
+                .contains("'log' is still in use");
+    }
+
+    private long schemaId() {
+        return shipments.table().schema().id();
+    }
+}

@@ -1,0 +1,222 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.TimeSpan;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.iceberg.SnapshotExporter;
+import io.fedcat.stores.row.OriginRun;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.purge.Purge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The secret is the greatest value of its column, so every bound has it. Its bytes are searched for. */
+class PurgeIT extends OnOwnCatalog {
+    private static final String SECRET = "zQ7xK9wJ";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noManifestKeepsABound(boolean aFolderCameFirst) throws IOException {
+        insert("plain", 1, 3);
+        insert(SECRET, 2);
+        shipments.fold();
+        delete(2);
+        if (aFolderCameFirst) {
+            shipments.fold();
+            awaitHorizon();
+            shipments.collect();
+        }
+        assertThat(holders(FILES, "/metadata/")).isNotEmpty();
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "")).isEmpty();
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(1L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTheCachesIndexesAndHeadsOrAFrontsManifests(boolean inPlace) throws IOException {
+        shipments.ingest(ROWS, 400);
+        shipments.correct(Shipments.setStatus(5, SECRET));
+        shipments.stores().cache(shipments.table()).render(shipments.table());
+        new SnapshotExporter(shipments.stores()).export(shipments.table());
+        assertThat(holders(FILES, "[.]index$")).isNotEmpty();
+        assertThat(holders(FILES, "/cache/.*avro$")).isNotEmpty();
+        if (inPlace) {
+            shipments.correct(Shipments.setStatus(5, "erased"));
+        } else {
+            delete(5);
+            shipments.move(ROWS, FILES);
+        }
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "")).isEmpty();
+    }
+
+    @Test
+    void aKilledMoversRowsLeaveTheRowStore() {
+        shipments.ingest(LOG, 8);
+        WorkerContext dying = shipments.context("mover", event -> {
+            if (event.step() == Step.COPIED) {
+                throw new IllegalStateException("killed");
+            }
+        });
+        assertThatThrownBy(new Mover(dying, Shipments.route(LOG, ROWS))::round).hasMessageContaining("killed");
+        shipments.move(LOG, FILES);
+        delete(2);
+        assertThat(storedRuns()).isNotEmpty();
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(storedRuns()).isEmpty();
+        shipments.expectLost(2, 3);
+        shipments.ingest(ROWS, 8);
+        shipments.assertExact();
+    }
+
+    @Test
+    void aCachedFileThatWasCutShortIsErased() throws IOException {
+        shipments.ingest(LOG, 3);
+        shipments.stores().cache(shipments.table()).render(shipments.table());
+        Files.writeString(Volumes.filesIn(dir, "/cache/files/.*parquet$").get(0), SECRET);
+        shipments.move(LOG, FILES);
+        delete(2);
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "")).isEmpty();
+    }
+
+    @Test
+    void aDataFileAtAFormerLocationIsErased() throws IOException {
+        insert(SECRET, 2);
+        insert("plain", 1);
+        relocateFiles();
+        delete(2);
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "/data/")).isEmpty();
+    }
+
+    @Test
+    void itIsStuckIfTheCollectorFails() throws IOException {
+        insert("plain", 100);
+        shipments.ingest(ROWS, 1);
+        shipments.correct(Shipments.setStatus(0, "erased"));
+        Files.delete(Volumes.filesIn(dir, "/data/.*parquet$").get(0));
+
+        assertThat(purge().stuck()).anyMatch(why -> why.contains("collected nothing"));
+    }
+
+    @Test
+    void itIsStuckIfAPolicyIsNotCarriedOut() {
+        shipments.commit(new SetMovePolicy(
+                shipments.name(),
+                shipments.table().schema().id(),
+                LOG,
+                new MovePolicy(FILES, TimeSpan.ZERO, TimeSpan.ZERO)));
+        shipments.ingest(LOG, 3);
+        delete(2);
+
+        assertThat(purge().stuck()).singleElement().asString().contains("do not move");
+    }
+
+    @Test
+    void itIsStuckWhileARestoreKeepsRows() {
+        shipments.ingest(LOG, 3);
+        backUp();
+        shipments.move(LOG, ROWS);
+        restoreAndCheck();
+        delete(2);
+        shipments.move(LOG, FILES);
+
+        assertThat(purge().stuck()).anyMatch(why -> why.contains("in 'rows'") && why.contains("backup discard"));
+    }
+
+    @Test
+    void itWritesNoFileAgainForLaterDeaths() {
+        insert("plain", LongStream.range(0, 20).toArray());
+        delete(0);
+        Purge purge = new Purge(shipments.context("operator"));
+        purge.round();
+        delete(1);
+        Snapshot before = shipments.table().source(FILES).files().snapshot();
+
+        purge.round();
+
+        assertThat(shipments.table().source(FILES).files().snapshot()).isEqualTo(before);
+    }
+
+    @Test
+    void itOutlastsAnOutage() throws IOException {
+        insert("plain", 1, 2);
+        delete(2);
+        AtomicBoolean isAway = new AtomicBoolean();
+        Purge purge = new Purge(shipments.context("operator", event -> {
+            if (event.step() == Step.FAILED
+                    && !event.detail().contains("collected nothing")
+                    && isAway.getAndSet(false)) {
+                assertThatNoException().isThrownBy(() -> Volumes.mount(dir.resolve(FILES)));
+            }
+        }));
+        Purge.Report first = purge.round();
+        Volumes.unmount(dir.resolve(FILES));
+        isAway.set(true);
+
+        Purge.Report waiting =
+                new Purge.Report(first.rows(), List.of("whatever the first round found"), List.of(), List.of());
+        assertThat(purge.awaitEnd(waiting, Duration.ofMillis(50))).matches(Purge.Report::isComplete);
+        assertThat(isAway).isFalse();
+    }
+
+    private Purge.Report purge() {
+        Purge purge = new Purge(shipments.context("operator").withPatience(Duration.ofSeconds(4)));
+        return await().atMost(Duration.ofSeconds(45))
+                .until(
+                        purge::round,
+                        report -> report.isComplete() || !report.stuck().isEmpty());
+    }
+
+    private List<OriginRun> storedRuns() {
+        RowStore store =
+                shipments.stores().rows(shipments.table(), shipments.table().source(ROWS));
+        return Stream.of(0, 1)
+                .filter(lane -> store.firstPosition(lane) < Long.MAX_VALUE)
+                .flatMap(lane -> store.origins(new LaneRange(lane, 0, 100, Long.MAX_VALUE), true).stream())
+                .toList();
+    }
+
+    private List<Path> holders(String store, String regex) throws IOException {
+        List<Path> found = new ArrayList<>();
+        for (Path file : Volumes.filesIn(dir.resolve(store), regex)) {
+            if (Files.readString(file, ISO_8859_1).contains(SECRET)) {
+                found.add(file);
+            }
+        }
+        return found;
+    }
+}
