@@ -1,15 +1,15 @@
-# A failed upload lost bad records
+# Bad records were published dead after their upload had failed
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: faults/45.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: faults/45.
 
-Found by an independent test of the catalog and its workers, at 30b91500.
+**Found by** a second independent test under faults.
 
-**How it shows.** A keyed table that sets bad records aside meets over 4 MiB of them, and one upload fails slowly: 415 of 600 are published dead with no bytes kept, and the
-publisher exits with 0.
+**How it showed.** One slow upload failed. 415 of 600 bad records were dead with no bytes kept, and the publisher exited with 0.
 
-**Cause.** `SettingAside.gather` gives its buffer up before the write, and keeps the origins; `FilledBatches` defers the write's exception, and `Decoding.decode` drops it once its
-5 s or its memory are spent. This was read from the code.
+**Cause.** The failure was thrown into a reader, which dropped it once its time was up. The origins had been noted all the same.
 
-**Fix.** None was tried. Let a `SettingAside` remember a failed write, and fail its `save`. Look for other readers that stop early, and so drop a deferred failure.
+**Fix.** No origins are given out while any gathered record is unwritten, whatever became of the exception.
 
-**Test.** `harness/known-issues/faults/45-a-failed-upload-loses-bad-records.py`.
+**Test.** `BadRecordsIT.noneDiesIfSomeCouldNotBeWritten`.
+
+**Cost.** None.

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.engines.verify.Verifier;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.bad.RawRecord;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.bad.SettingAside;
@@ -21,7 +23,10 @@ import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.Volumes;
 import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.purge.Purge;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,6 +171,37 @@ class BadRecordsIT extends OnOneTable {
                         .map(BadRecord::origin))
                 .containsExactlyInAnyOrderElementsOf(
                         origins.stream().filter(origin -> origin.lane() == 0).toList());
+    }
+
+    @Test
+    void noneDiesIfSomeCouldNotBeWritten() throws IOException {
+        SettingAside bad = new SettingAside(shipments.stores(), shipments.table(), LOG, 1);
+        Path obstacle = Files.createFile(dir.resolve(FILES));
+        BadRecord large =
+                new BadRecord(new Origin(LOG, 0, 0), "bad", new RawRecord(null, new byte[5 << 20], List.of(), -1));
+        assertThatThrownBy(() -> bad.add(large)).isInstanceOf(StoreException.class);
+        Files.delete(obstacle);
+
+        assertThatThrownBy(bad::save).hasMessageContaining("1 could not be written");
+    }
+
+    @Test
+    void aSalvageSetsThemAsideThoughTheSnapshotIsLost() throws IOException {
+        Sweep.run(shipments.context("operator"));
+        shipments.ingest(Shipments.ROWS, 1);
+        shipments.move(Shipments.ROWS, FILES);
+        shipments.fold();
+        append(BAD);
+        Files.delete(Volumes.filesIn(dir, "metadata.json$").get(0));
+        Table table = shipments.table();
+
+        assertThat(Screening.of(
+                        shipments.context("operator"),
+                        table,
+                        table.source(LOG),
+                        1,
+                        List.of(LaneRange.of(0, 0, BAD.size()))))
+                .isPresent();
     }
 
     private void append(List<String> values) {

@@ -20,6 +20,7 @@ import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.load.Load;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,6 +193,26 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
 
         assertThat(shipments.positionsIn(LOG)).isEqualTo(5);
         assertThat(dir.resolve(FILES)).isEmptyDirectory();
+    }
+
+    @Test
+    void aLoadFromBeforeASalvageIsNotTakenForDone() throws IOException {
+        Path earlier = Files.writeString(dir.resolve("earlier.csv"), "id\n1\n");
+        Path later = Files.writeString(dir.resolve("later.csv"), "id\n2\n");
+        load(earlier, null);
+        deleteAll("/data/");
+        Exported.recovery(shipments).salvage(null).run(false);
+
+        assertThatThrownBy(() -> load(earlier, null)).hasMessageContainingAll("salvage", "--again");
+        for (int repeat = 0; repeat < 2; repeat++) {
+            load(earlier, "again");
+            load(later, null);
+        }
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(1L, 2L);
+    }
+
+    private void load(Path file, @Nullable String again) throws IOException {
+        new Load(shipments.context("load"), new Load.Options(null, again, List.of())).run(List.of(file), done -> {});
     }
 
     @Test

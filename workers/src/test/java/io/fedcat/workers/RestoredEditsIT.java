@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
@@ -75,12 +76,15 @@ class RestoredEditsIT extends OnOwnCatalog {
         backUp();
         restoreAndCheck();
         delete(4);
+        Schema schema = shipments.table().schema();
         shipments.drop();
         awaitHorizon();
         shipments.collect();
 
         Exported exported = export();
-        assertThat(rows(exported, "missing")).containsExactly("2 new", "3 old");
+        assertThat(exported.rows("missing", schema))
+                .extracting(row -> row.get("id") + " " + row.get("status"))
+                .containsExactlyInAnyOrder("2 new", "3 old");
         assertThat(exported.counts().unreadable()).isEmpty();
     }
 

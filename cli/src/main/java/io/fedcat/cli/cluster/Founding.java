@@ -9,7 +9,6 @@ import io.fedcat.model.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -106,15 +105,15 @@ final class Founding {
         requireAsFounded("--base-port", basePort, first.member().httpPort());
         requireAsFounded("--retention", retention, Duration.ofMillis(first.retentionMs()));
         requireAsFounded("--secured", secured ? Boolean.TRUE : null, first.security() != null);
-        Optional.ofNullable(backupDir)
+        Optional<Path> newBackupDir = Optional.ofNullable(backupDir)
                 .or(() -> Optional.ofNullable(first.backupDir() == null ? usualBackupDir : null))
-                .ifPresent(cluster::backUpTo);
-        List<LocalNode> outdated =
-                Objects.equals(first.backupDir(), cluster.node(0).config().backupDir())
-                        ? List.of()
-                        : cluster.nodes().stream()
-                                .filter(node -> node.isRunning() && !node.isReplica())
-                                .toList();
+                .filter(wanted -> !wanted.toAbsolutePath().toString().equals(first.backupDir()));
+        newBackupDir.ifPresent(cluster::backUpTo);
+        List<LocalNode> outdated = newBackupDir.isEmpty()
+                ? List.of()
+                : cluster.nodes().stream()
+                        .filter(node -> node.isRunning() && !node.isReplica())
+                        .toList();
         cluster.start();
         // A node reads its file only when it starts. They take turns, so that the others go on serving.
         for (LocalNode node : outdated) {

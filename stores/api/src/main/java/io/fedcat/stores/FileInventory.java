@@ -13,4 +13,7 @@ public interface FileInventory {
 
     /** Whether a snapshot is left that was written under a lower token. */
     boolean hasSnapshotBelow(long token);
+
+    /** A front's converted copies have no origins, so they go with the files that they were made of. */
+    void deleteCopiesOfDeletedFiles();
 }

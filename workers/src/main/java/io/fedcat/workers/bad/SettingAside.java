@@ -17,6 +17,7 @@ import io.fedcat.stores.row.Origin;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -35,6 +36,9 @@ public final class SettingAside implements Undecodable {
     private final Queue<String> written = new ConcurrentLinkedQueue<>();
     private ByteWriter waiting = new ByteWriter();
     private int count;
+
+    /** A reader may pass over the failure of a write, or leave one behind that is slow. */
+    private final AtomicLong unwritten = new AtomicLong();
 
     private record Full(int count, ByteWriter records) {}
 
@@ -65,9 +69,13 @@ public final class SettingAside implements Undecodable {
     }
 
     /** Makes all of them durable, and gives their origins. Call it once, after the reading. */
-    public DeadSet save() {
+    public synchronized DeadSet save() {
         if (count > 0) {
             write(take());
+        }
+        if (unwritten.get() > 0) {
+            throw new StoreException("expected to keep all bad records of '%s'; found that %d could not be written"
+                    .formatted(log, unwritten.get()));
         }
         return origins.build();
     }
@@ -99,6 +107,7 @@ public final class SettingAside implements Undecodable {
         if (origins.add(record.origin())) {
             record.write(waiting);
             count++;
+            unwritten.incrementAndGet();
         }
         return waiting.size() >= BYTES_PER_FILE ? Optional.of(take()) : Optional.empty();
     }
@@ -119,6 +128,7 @@ public final class SettingAside implements Undecodable {
             store().requireSameStore(home.files().with(Edits.NONE));
         }
         written.add(store().badRecords().write(token, full.count, full.records.toArray()));
+        unwritten.addAndGet(-full.count);
     }
 
     private FileStore store() {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadHistory {
     public static final String ID = "fedcat-load";
+    /** What the note said when a salvage gave files up. Nothing tells which of those loads still have their rows. */
+    private static final String IN_DOUBT = ID + ":salvaged";
+
     static final int REMEMBERED = 20_000;
 
     /**
@@ -79,13 +83,44 @@ public final class LoadHistory {
     static LoadHistory read(WorkerContext context, List<Section> input, Schema schema, Load.Options options) {
         TableClient catalog = new TableClient(context);
         ProgressList notes = catalog.progress();
-        Says says = notes.find(ID)
+        FormatLevel level = catalog.level();
+        if (notes.find(IN_DOUBT).isPresent()) {
+            LoadHistory doubted = read(IN_DOUBT, notes, level, context, input, schema, options);
+            doubted.input.keySet().stream()
+                    .filter(file -> doubted.doneOf(file) > 0)
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw ErrorCode.PROGRESS_CHANGED.exception(
+                                "expected to know whether the table has the rows of %s; found that it was loaded before a salvage gave files up. If its rows are gone, load it with --again NAME. Once the table has all that it should, run: fedcat ingest %s --forget %s < /dev/null",
+                                file.path(), context.table(), IN_DOUBT);
+                    });
+        }
+        return read(ID, notes, level, context, input, schema, options);
+    }
+
+    /** For the commit of a salvage that gives files up. */
+    public static Optional<SetProgress> doubting(WorkerContext context) {
+        ProgressList notes = new TableClient(context).progress();
+        return notes.find(ID)
+                .flatMap(entry -> Note.parse(entry.note(), Says.class))
+                .map(says -> Note.in(notes, IN_DOUBT, context).change(says));
+    }
+
+    private static LoadHistory read(
+            String id,
+            ProgressList notes,
+            FormatLevel level,
+            WorkerContext context,
+            List<Section> input,
+            Schema schema,
+            Load.Options options) {
+        Says says = notes.find(id)
                 .map(entry -> Note.parse(entry.note(), Says.class)
                         .orElseThrow(() -> ErrorCode.PROGRESS_CHANGED.exception(
-                                "expected the note '%s' to list the files that were loaded; found another text", ID)))
+                                "expected the note '%s' to list the files that were loaded; found another text", id)))
                 .orElse(new Says(List.of(), Map.of(), null));
-        boolean notesFiles = says.files() != null || catalog.level().has(FormatLevel.LEVEL_14);
-        return new LoadHistory(Note.in(notes, ID, context), says, notesFiles, input, schema, options);
+        boolean notesFiles = says.files() != null || level.has(FormatLevel.LEVEL_14);
+        return new LoadHistory(Note.in(notes, id, context), says, notesFiles, input, schema, options);
     }
 
     /**

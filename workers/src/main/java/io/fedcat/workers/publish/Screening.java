@@ -37,14 +37,17 @@ public final class Screening {
     }
 
     /**
-     * For whoever else publishes a log that sets bad records aside.
+     * For a salvage that publishes a log that sets bad records aside.
      *
      * @param ranges those that the commit's publish will show
      * @return the edit that must follow that publish, if any
      */
     public static Optional<Edit> of(
             WorkerContext context, Table table, Source log, long token, List<LaneRange> ranges) {
-        SettingAside bad = new SettingAside(context.stores(), table, log.name(), token);
+        Source home = table.editStore().orElseThrow();
+        // The salvage has looked at the store, and may be giving up the very files by which others know it.
+        Table withoutFiles = table.with(home.with(home.files().with(null, List.of())));
+        SettingAside bad = new SettingAside(context.stores(), withoutFiles, log.name(), token);
         Projection columns = Projection.all(table, log).asking(bad);
         for (LaneRange range : ranges) {
             try (BatchReader rows = context.stores().log(table, log).batches(range, columns)) {

@@ -64,14 +64,17 @@ final class LeftInFiles {
                                         source.name(),
                                         found.table().name()));
             }
+            FileInventory inventory =
+                    inventories.computeIfAbsent(Tenancy.of(found.table(), source), any -> store.inventory());
             if (!dead.isEmpty()) {
-                search(found, source, store, isInLanes);
+                search(found, source, store, inventory, isInLanes);
             }
         });
     }
 
     /** It must come once nothing else is left, so that no retained cut needs what it erases. */
     void eraseCachedBounds(Leftovers found) {
+        inventories.values().forEach(FileInventory::deleteCopiesOfDeletedFiles);
         TableCache.homeOf(found.table()).ifPresent(home -> {
             CacheDirectory cache = found.stores().files(found.table(), home).cache();
             boolean hasFront = cache.listFiles().keySet().stream().anyMatch(CachedBounds::isOfAFront);
@@ -79,9 +82,8 @@ final class LeftInFiles {
         });
     }
 
-    private void search(Leftovers found, Source source, FileStore store, boolean isInLanes) {
-        FileInventory inventory =
-                inventories.computeIfAbsent(Tenancy.of(found.table(), source), any -> store.inventory());
+    private void search(Leftovers found, Source source, FileStore store, FileInventory inventory, boolean isInLanes) {
+
         Set<String> holding = holding(found, store, inventory, isInLanes);
         if (!holding.isEmpty() && isAnyListed(found, source, store, holding)) {
             cleanFrom.remove(source.name());

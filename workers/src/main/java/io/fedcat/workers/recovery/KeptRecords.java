@@ -6,12 +6,14 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts.FormerSource;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.dead.DeadSet;
@@ -40,6 +42,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a log's records for a comparison. A log keeps no copies, so these are the records that only a discard lets collectors trim.
  *
@@ -82,7 +85,7 @@ record KeptRecords(
             return false;
         }
         Origin origin = new Origin(log.name(), lane, position);
-        if (!dead.contains(originOf(origin))) {
+        if (!dead.contains(originOf(origin)) && mayHaveBeenARow(keysOf(raw.get()))) {
             List<KeptRows.Value> values = keysOf(raw.get()).entrySet().stream()
                     .map(key -> new KeptRows.Value("", key.getKey(), valueOf(key.getValue(), false)))
                     .toList();
@@ -92,6 +95,28 @@ record KeptRecords(
             add(placeOf(lane), origin, values);
         }
         return true;
+    }
+
+    /** Otherwise no other mapping and no wider column would have made it one. A local log has only JSON. */
+    private boolean mayHaveBeenARow(Map<String, Object> keys) {
+        if (keys.isEmpty()) {
+            return !new Location(log.location()).isLocal();
+        }
+        boolean couldFit = true;
+        for (int i = 0; i < log.mapping().size(); i++) {
+            couldFit &= couldFit(
+                    keys.remove(log.mapping().get(i).name()),
+                    table.schema().columns().get(i));
+        }
+        return couldFit || !keys.isEmpty();
+    }
+
+    private static boolean couldFit(@Nullable Object json, Column column) {
+        try {
+            return json == null ? !column.key() : !(json instanceof String) || Values.fit(json, column.type()) != null;
+        } catch (IllegalArgumentException misfit) {
+            return column.type().kind() == ColumnType.Kind.DECIMAL;
+        }
     }
 
     /** Nothing says which column such a key was for, so none gets a column's name. A record that is not JSON is given whole. */

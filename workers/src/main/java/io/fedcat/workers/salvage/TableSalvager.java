@@ -22,6 +22,7 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.load.LoadHistory;
 import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
@@ -82,6 +83,9 @@ public final class TableSalvager {
                     changes.add(rebuild(turns, table, table.source(name)));
                 }
             });
+            if (changes.stream().anyMatch(Fold.class::isInstance)) {
+                LoadHistory.doubting(context).ifPresent(changes::add);
+            }
             if (!changes.isEmpty()) {
                 if (table.keyed()) {
                     KeyedSalvage.requireResolvable(losses, changes);

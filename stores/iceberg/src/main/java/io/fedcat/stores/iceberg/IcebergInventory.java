@@ -2,12 +2,18 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.FileInventory;
+import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** Only manifests lead to former locations, so all are read once, when it is made. */
 final class IcebergInventory implements FileInventory {
+    /** In the name of a front's copy of one of the table's own files, it comes before that file's name. */
+    static final String COPY_OF = ".of.";
+
     private final SupportsPrefixOperations io;
     private final Layout layout;
     private final List<FormerLocation> formers;
@@ -22,8 +28,7 @@ final class IcebergInventory implements FileInventory {
     public List<String> filesOfRows() {
         DataFileCensus census = new DataFileCensus(io, layout);
         List<String> paths = new ArrayList<>();
-        for (String directory : List.of(
-                layout.dataDirectory(), layout.home() + "/cache/files/", layout.home() + "/cache/renumbered/")) {
+        for (String directory : List.of(layout.dataDirectory(), layout.home() + "/cache/files/")) {
             census.namesIn(directory).forEach(name -> paths.add(directory + name));
         }
         for (FormerLocation former : formers) {
@@ -42,5 +47,21 @@ final class IcebergInventory implements FileInventory {
                 .namesIn(layout.metadataDirectory()).stream()
                         .anyMatch(name -> name.endsWith(".metadata.json")
                                 && FileToken.of(name).orElse(token) < token);
+    }
+
+    @Override
+    public void deleteCopiesOfDeletedFiles() {
+        String directory = layout.home() + "/cache/renumbered/";
+        Set<String> copies = new DataFileCensus(io, layout).namesIn(directory);
+        Set<String> left = filesOfRows().stream().map(Layout::nameOf).collect(Collectors.toSet());
+        try {
+            copies.stream()
+                    .filter(name -> name.contains(COPY_OF)
+                            && !left.contains(name.substring(name.indexOf(COPY_OF) + COPY_OF.length())))
+                    .forEach(name -> io.deleteFile(directory + name));
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not delete from " + directory, e);
+        }
     }
 }
