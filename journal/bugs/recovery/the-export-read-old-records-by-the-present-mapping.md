@@ -8,7 +8,7 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/06, recovery/07.
 
 **Cause.** The catalog remembers no earlier mapping. The export passed over records that did not fit the present one, and over keys that it did not read.
 
-**Fix.** A record that does not fit is exported with all of its keys, or named as unreadable if it is not JSON. If the log was remapped or detached, the unread keys are exported as further columns, and a record in another format whole.
+**Fix.** A record that does not fit is exported with all of its keys, unless no mapping could have made it a row. A topic's misfit in another format is named as unreadable. If the log was remapped or detached, the unread keys are exported as further columns, and a record in another format whole.
 
 **Test.** `NotFoundIsNotEmptyIT.recordsFromBeforeARemapAreExportedWithAllTheirValues` and `aDetachedLogIsExportedWithTheKeysThatItsMappingRead`.
 

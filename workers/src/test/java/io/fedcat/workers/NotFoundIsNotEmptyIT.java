@@ -63,7 +63,7 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
 
         Exported exported = export();
         assertThat(exported.rows("missing")).extracting(row -> row.get("state")).containsExactly("loaded 1");
-        assertThat(exported.counts().unreadable()).containsOnlyKeys("log/0");
+        assertThat(exported.counts().unreadable()).as("what was never a row").isEmpty();
     }
 
     @Test
@@ -212,7 +212,8 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
     }
 
     private void load(Path file, @Nullable String again) throws IOException {
-        new Load(shipments.context("load"), new Load.Options(null, again, List.of())).run(List.of(file), done -> {});
+        new Load(shipments.context("load"), new Load.Options(null, again, List.of(), 1 << 20))
+                .run(List.of(file), done -> {});
     }
 
     @Test

@@ -240,7 +240,10 @@ public final class DeadSet {
     /** The format's number and the count of blocks, then for each its source, lane, upper bits and portable Roaring bitmap. */
     public byte[] encode() {
         ByteWriter out = new ByteWriter().number(FORMAT).number(blocks.size());
-        blocks.forEach((block, low) -> {
+        blocks.forEach((block, positions) -> {
+            // Cutting a run short leaves a form that the library's own validation refuses.
+            RoaringBitmap low = positions.clone();
+            low.runOptimize();
             ByteBuffer bitmap = ByteBuffer.allocate(low.serializedSizeInBytes());
             low.serialize(bitmap);
             out.text(block.source()).number(block.lane()).number(block.high()).bytes(bitmap.array());
