@@ -1,6 +1,6 @@
 # A deep Avro record stopped all lanes
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: outside/59.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: outside/59.
 
 Found by an independent test of the clients and connectors.
 
@@ -10,6 +10,8 @@ P108 and P109 (a bad record stops only its lane, or is set aside), and P114.
 
 **Cause.** AvroValues.skip and StrictReader recurse without a limit, and AvroRecords.decode catches no Error.
 
-**Fix.** None yet.
+**Fix.** A record that nests more than 200 deep is a bad one. A first limit of 1,000 still overflowed in Avro's own reader.
 
-**Test.** `harness/known-issues/outside/59-a-deep-avro-record-stops-all-lanes.py`. In the control, the chain has 20 records.
+**Test.** `RecordDecoderTest.aChainOfAvroRecordsIsReadUpToItsLimit`.
+
+**Cost.** Chains of 200 to about 1,000 records could be read before.

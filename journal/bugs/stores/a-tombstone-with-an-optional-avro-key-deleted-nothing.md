@@ -1,6 +1,6 @@
 # A tombstone with an optional Avro key deleted nothing
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: outside/58.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: outside/58.
 
 Found by an independent test of the clients and connectors.
 
@@ -11,7 +11,8 @@ each key column, in Avro).
 **Cause.** RecordDecoder.hasFields takes only a schema of the type RECORD for one with fields. So Tombstones takes the whole record, as JSON text, for
 the key.
 
-**Fix.** None yet.
+**Fix.** A union with a record has fields too.
 
-**Test.** `harness/known-issues/outside/58-a-tombstone-with-an-optional-avro-key-deletes-nothing.py`. In the control, the key's schema is the record
-alone.
+**Test.** `RecordDecoderTest.aTombstonesKeyMayBeAnOptionalRecord`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An ingested null read as a field of another column
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: inputs/53.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: inputs/53.
 
 Found by an independent test of the clients and connectors.
 
@@ -10,6 +10,8 @@ read back).
 
 **Cause.** JsonRecords.encode leaves out the key of a null if its field is a plain path, so the reader follows the path into the other column.
 
-**Fix.** None yet.
+**Fix.** It is written for any path with a dot.
 
-**Test.** `harness/known-issues/inputs/53-an-ingested-null-reads-as-another-columns-field.py`. In the control, the route has no origin either.
+**Test.** `JsonRecordsTest.aWrittenNullIsNotReadFromAnotherColumnOnItsPath`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A late read doubled a key
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: faults/42.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: faults/42.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
@@ -10,6 +10,8 @@ good.
 **Cause.** `LiveRows.readAll` is a parallel stream, which returns at the first failure while its other threads go on; they later put dead origins over newer ones in the `KeyIndex`,
 which `grow` has kept. This was read from the code.
 
-**Fix.** None was tried. Wait for all threads before failing, or give the index up after any failure.
+**Fix.** `LiveRows` waits for all its threads before it throws.
 
-**Test.** `harness/known-issues/faults/42-a-late-read-doubles-a-key.py`.
+**Test.** `LiveRowsTest.noReadGoesOnAfterAnotherHasFailed`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A remap showed the placeholder
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/52.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/52.
 
 Found by an independent test of the clients and connectors.
 
@@ -10,7 +10,8 @@ left its long value out then read as the text __debezium_unavailable_value, and 
 **Cause.** Completions looks only at the columns that a record is published with, and KeyedRules.requireRemappable allows the remap while the log
 shows rows.
 
-**Fix.** None yet.
+**Fix.** Every reader empties them. Such a row stays null in that column, as it was before the remap.
 
-**Test.** `harness/known-issues/keyed/52-a-remap-shows-the-placeholder.py`. In the control, the column is added and remapped before the publish. A
-refusal of the remap counts as right.
+**Test.** `DebeziumRecordsIT.aRemapShowsNoPlaceholder`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A small file of corrections ended every pool
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: rows/49.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: rows/49.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the catalog and its workers, at 30b91500.
 
 **Cause.** `KeyedRows.of` gathers all whole rows through `KeyScan.rowsOf` before `RowChanges.Builder` counts any; deletes gather them too. This was read from the code.
 
-**Fix.** None was tried. Stream the rows into the builder, and read no values for a delete.
+**Fix.** They are passed on one at a time. Deletes keep none, and updates beyond the limit are refused.
 
-**Test.** `harness/known-issues/rows/49-a-small-file-of-corrections-ends-every-pool.py`.
+**Test.** The end of `ChangeStreamsLongIT.anUpdateOfManyLongRowsFitsASmallHeap`.
+
+**Cost.** The corrected rows are read on one thread.

@@ -225,6 +225,15 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         assertThat(run("sql --csv", "SELECT min(lsn), min(length(status)) FROM shop.long")
                         .text())
                 .contains("2,100000");
+
+        Path deletes = Files.write(
+                dir.resolve("deletes.jsonl"),
+                IntStream.range(0, rows)
+                        .mapToObj("{\"key\": {\"id\": %s}, \"delete\": true}"::formatted)
+                        .toList());
+        try (FedcatProcess corrector = new FedcatProcess(cluster, "correct shop.long " + deletes, "-Xmx256m")) {
+            assertThat(corrector.awaitExit()).as(corrector.output()).isZero();
+        }
     }
 
     private static void ingestLong(int rows, int lsn, String status) throws IOException {

@@ -57,6 +57,14 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     @Test
+    void aRemapShowsNoPlaceholder() {
+        send(change("u", 10, "'id':1,'notes':" + LEFT_OUT));
+        add("notes", "string");
+        alter(new SchemaEdit.Remap("notes", "log", "after.notes"));
+        assertThat(query("SELECT notes FROM @")).containsExactly("null");
+    }
+
+    @Test
     void aNullForALongArrayIsBelievedOnlyBesideTheEarlierRow() {
         add("marks", "list<double>");
         setAsideBadRecords();

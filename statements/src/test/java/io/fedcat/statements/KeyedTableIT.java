@@ -34,6 +34,7 @@ import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.purge.Purge;
+import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
@@ -341,12 +342,7 @@ class KeyedTableIT extends KeyedTables {
         send(put(1, 5, "lost"));
         moveAndFold();
         send(put(2, 5, "kept"));
-        try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(".parquet")).toList()) {
-                Files.delete(file);
-            }
-        }
+        lose(".parquet");
         new TableSalvager(context(), null).salvage();
         send(put(1, 4, "older"), put(2, 4, "older"));
         assertThat(rows()).containsExactly("1:older", "2:kept");
@@ -378,6 +374,50 @@ class KeyedTableIT extends KeyedTables {
     }
 
     @Test
+    void aSalvageGivesLostGravesUp() throws IOException {
+        create(ORDERED);
+        send(put(1, 1, "a"), put(2, 1, "b"), delete(2, 2));
+        publisher.close();
+        lose(".graves");
+
+        TableSalvager salvager = new TableSalvager(context(), null);
+        assertThat(salvager.findLosses().describe().toString()).contains("a replay can bring");
+        salvager.salvage();
+        send(put(1, 2, "c"));
+        assertThat(rows()).containsExactly("1:c");
+        assertVerified();
+    }
+
+    @Test
+    void aRowThatWasDeletedAfterASalvageGaveItUpIsNotMissing() throws IOException {
+        create(ORDERED);
+        String tombstone = "{\"id\":%s,\"fedcat:op\":\"d\"}";
+        send(tombstone.formatted(1), put(1, 1, "a"), put(2, 1, "b"), put(3, 1, "c"));
+        moveAndFold();
+        lose(".parquet");
+        new TableRecovery(context()).salvage(null).run(false);
+        send(tombstone.formatted(2));
+        append(0, List.of(delete(3, 1)));
+
+        assertThat(new TableRecovery(context()).export(dir.resolve("later")).missing())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aPublishThatWasScreenedUnderAnotherSchemaIsRefused() {
+        create(null);
+        setAsideBadRecords();
+        long screenedUnder = table().schema().id();
+        alter(new SchemaEdit.Add("extra", ColumnType.parse("long")));
+
+        try (Turn writing = Turn.await(context(), "log", ClaimKind.WRITE, LaneSet.NONE)) {
+            assertThatThrownBy(() -> save(
+                            new Publish(TABLE, "log", writing.token(), screenedUnder, List.of(LaneRange.of(0, 0, 1)))))
+                    .hasMessageContaining("schema_changed");
+        }
+    }
+
+    @Test
     void aPurgeErasesReplacedRowsAndKeepsTheGraves() {
         create(ORDERED);
         send(put(1, 1, "secret"), put(2, 2, "secret"));
@@ -392,5 +432,14 @@ class KeyedTableIT extends KeyedTables {
         publish(new Publisher(context(), "log", Duration.ZERO));
         assertThat(rows()).containsExactly("1:open");
         assertVerified();
+    }
+
+    private void lose(String ending) throws IOException {
+        try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(ending)).toList()) {
+                Files.delete(file);
+            }
+        }
     }
 }

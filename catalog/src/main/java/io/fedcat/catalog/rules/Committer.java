@@ -65,7 +65,10 @@ public final class Committer {
         if (commit.changes().size() == 1 && commit.changes().get(0) instanceof Publish publish) {
             PublishedTable table = tables.findToPublish(publish.table(), publish.source(), version);
             Source log = table == null ? null : table.log();
-            if (table != null && log != null && !Publishes.recordsIdentity(log, publish)) {
+            if (table != null
+                    && log != null
+                    && !Publishes.recordsIdentity(log, publish)
+                    && !Publishes.mayBeUnscreened(publish, table.schemaId(), rules.level())) {
                 LaneBounds bounds = Publishes.toLog(claims, table.name(), log, publish);
                 Note note = new Note.Published(publish.token(), Note.Stretch.of(log.name(), publish.ranges()));
                 return new Result(

@@ -29,12 +29,21 @@ final class Publishes {
         if (source.kind() == SourceKind.ROWS) {
             SchemaFit.count(draft, state.table(), source, publish.schemaId());
         }
+        if (source.setsAside()
+                && mayBeUnscreened(publish, state.table().schema().id(), draft.level())) {
+            SchemaFit.requireCurrent(state.table(), publish.schemaId());
+        }
         state = extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges());
         boolean hasEpochs =
                 source.kind() == SourceKind.LOG && source.lanes().revision().size() > 0;
         draft.put(
                 publish.identity() != null || hasEpochs ? withIdentityAndEpochs(state, publish, draft.level()) : state);
         return new Note.Published(publish.token(), Note.Stretch.of(source.name(), publish.ranges()));
+    }
+
+    /** Whether it names another schema than the present one, which its records may not fit. */
+    static boolean mayBeUnscreened(Publish publish, long schemaId, FormatLevel level) {
+        return level.has(FormatLevel.LEVEL_14) && publish.schemaId() != 0 && publish.schemaId() != schemaId;
     }
 
     /** The bounds that a publish gives a log, if it does not record its identity. That concerns nothing else of the table. */

@@ -9,11 +9,11 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -46,15 +46,13 @@ record KeyScan(Stores stores, Table table, Keys keys) {
                 .toList();
     }
 
-    /** The rows, with all columns. */
-    List<Row> rowsOf(Hits hits) {
-        List<Row> rows = new ArrayList<>();
+    /** Passes the rows on one at a time, with all columns. */
+    void forEachRow(Hits hits, Consumer<Row> action) {
         forEach(TableScan.of(table), hits.split, (batch, row) -> {
             if (hits.origins.contains(batch.origin(row))) {
-                rows.add(batch.row(row));
+                action.accept(batch.row(row));
             }
         });
-        return rows;
     }
 
     private Hits in(Split split, KeySieve sieve) {

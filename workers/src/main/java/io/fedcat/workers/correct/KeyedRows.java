@@ -1,6 +1,5 @@
 package io.fedcat.workers.correct;
 
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,9 +19,7 @@ record KeyedRows(RowChanges changes, BitSet missed) {
         List<Integer> keyPlaces = keys.columns().stream()
                 .map(scan.table().schema().columns()::indexOf)
                 .toList();
-        for (Row row : hits.parallelStream()
-                .flatMap(some -> scan.rowsOf(some).stream())
-                .toList()) {
+        hits.forEach(some -> scan.forEachRow(some, row -> {
             List<@Nullable Object> values = new ArrayList<>(row.values());
             boolean deleted = false;
             for (int place : keys.placesOf(keyPlaces.stream().map(values::get).toList())) {
@@ -36,7 +33,7 @@ record KeyedRows(RowChanges changes, BitSet missed) {
             if (!deleted) {
                 changes.add(values);
             }
-        }
+        }));
         return new KeyedRows(changes.build(), missed);
     }
 }

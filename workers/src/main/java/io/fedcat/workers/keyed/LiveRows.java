@@ -137,7 +137,24 @@ record LiveRows(Stores stores, TableScan scan) {
         Queue<Split> waiting = new ConcurrentLinkedQueue<>(splits.stream()
                 .sorted(Comparator.comparingLong(Split::mostRows).reversed())
                 .toList());
-        splits.parallelStream().forEach(any -> read(waiting.remove(), action.andThen(batch -> caller.step())));
+        onAllCores(waiting, split -> read(split, action.andThen(batch -> caller.step())));
+    }
+
+    /** It ends only when all its threads have, also after a failure. A late one would put dead rows over newer ones. */
+    static <T> void onAllCores(Queue<T> waiting, Consumer<T> action) {
+        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+        List.copyOf(waiting).parallelStream().forEach(any -> {
+            try {
+                if (failures.isEmpty()) {
+                    action.accept(waiting.remove());
+                }
+            } catch (RuntimeException e) {
+                failures.add(e);
+            }
+        });
+        if (!failures.isEmpty()) {
+            throw failures.element();
+        }
     }
 
     private void read(Split split, Consumer<Batch> action) {

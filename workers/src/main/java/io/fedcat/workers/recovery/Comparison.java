@@ -91,9 +91,13 @@ final class Comparison {
     }
 
     private static List<DeadFile> lostDeadFiles(Stores stores, Table table) {
-        return table.editStore()
+        return table
+                .editStore()
                 .map(home -> stores.files(table, home).deadFiles().lost(table.edits()))
-                .orElse(List.of());
+                .orElse(List.of())
+                .stream()
+                .filter(file -> !file.holdsGraves())
+                .toList();
     }
 
     private static Table without(List<DeadFile> lost, Table table) {

@@ -73,7 +73,7 @@ final class Exporter {
             if (lacking.count() > 0) {
                 addShownKeys(data.table().orElseThrow(), keys, lackingKeys, lacking);
                 KeyVerdicts verdicts =
-                        new KeyVerdicts(comparison, data.table().orElseThrow().keyed());
+                        new KeyVerdicts(comparison, data.stores(), data.table().orElseThrow());
                 lacking.forEachSorted(copy -> verdicts.next(copy)
                         .ifPresent(verdict -> (switch (verdict) {
                                     case MISSING -> missing;

@@ -1,21 +1,32 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.Values;
+import io.fedcat.workers.keyed.LogDeletes;
 import io.fedcat.workers.recovery.Comparison.Verdict;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the rows that a {@link Comparison} has found missing or deleted once more, beside the other rows of their key. */
 final class KeyVerdicts {
     private final Comparison comparison;
     private final boolean isKeyed;
+    private final Predicate<RowCopy> mayBeDeletedByARecord;
     private @Nullable RowCopy first;
 
     /** Whether the key has a row that may have taken the place of those that died. */
     private boolean livesOn;
 
-    KeyVerdicts(Comparison comparison, boolean isKeyed) {
+    KeyVerdicts(Comparison comparison, Stores stores, Table table) {
         this.comparison = comparison;
-        this.isKeyed = isKeyed;
+        this.isKeyed = table.keyed();
+        this.mayBeDeletedByARecord = isKeyed ? deletesInLog(stores, table) : copy -> false;
     }
 
     /** Takes the copies, grouped by key, in {@link RowCopy#ORDER}. A row that the table shows gets no verdict. */
@@ -32,7 +43,8 @@ final class KeyVerdicts {
             return Optional.of(livesOn ? Verdict.OTHER : Verdict.DELETED);
         }
         livesOn = true;
-        return Optional.of(isMissing(first, copy) ? Verdict.MISSING : Verdict.OTHER);
+        return Optional.of(
+                isMissing(first, copy) && !mayBeDeletedByARecord.test(copy) ? Verdict.MISSING : Verdict.OTHER);
     }
 
     /**
@@ -48,5 +60,19 @@ final class KeyVerdicts {
                         || comparison.isUnproved(newest)
                         || comparison.isUnproved(copy));
         return newest.kind() == RowCopy.Kind.KEPT && newest.restoredAt() == copy.restoredAt() && !isRepeated;
+    }
+
+    /** A delete kills no origin if its key's row had been given up, or lost with a restore. */
+    private static Predicate<RowCopy> deletesInLog(Stores stores, Table table) {
+        LogDeletes deletes = new LogDeletes(stores, table);
+        List<Column> deciding = KeyReader.columnsOf(table.schema());
+        return copy -> deletes.mayHaveDeleted(Row.of(
+                copy.origin(),
+                0,
+                deciding.stream()
+                        .map(column -> copy.value(table.schema().columns().indexOf(column))
+                                .map(text -> Values.fit(text, column.type()))
+                                .orElse(null))
+                        .toArray()));
     }
 }

@@ -27,13 +27,15 @@ import io.fedcat.workers.keyed.Resolution;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, and voids the key indexes. */
+/** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, gives up lost graves, and voids the key indexes. */
 final class KeyedSalvage {
     private KeyedSalvage() {}
 
     /** Records that were published unresolved would show twice under their keys if the dead file came back. */
     static void requireResolvable(Losses losses, List<Change> changes) {
-        if (!losses.deadFiles().isEmpty() && changes.stream().anyMatch(Publish.class::isInstance)) {
+        if (losses.table().keyed()
+                && !losses.deadFiles().isEmpty()
+                && changes.stream().anyMatch(Publish.class::isInstance)) {
             throw new MissingDataException(
                     ("expected to resolve the keys of the records that the salvage publishes; found that the dead file %1$s is lost. Put it"
                                     + " back from a copy. If there is none, run 'fedcat table upsert %2$s --off', then this salvage again,"
@@ -45,15 +47,20 @@ final class KeyedSalvage {
     }
 
     /** @param changes the rest of the commit */
-    static Edit editFor(Stores stores, Table table, long token, FormatLevel level, List<Change> changes) {
-        Table left = changes.stream().reduce(table, KeyedSalvage::without, (one, other) -> other);
+    static Edit editFor(Stores stores, Losses losses, long token, FormatLevel level, List<Change> changes) {
+        Table table = losses.table();
+        Source home = table.editStore().orElseThrow();
+        Table withoutLostGraves =
+                table.with(home.with(home.files().with(table.edits().without(losses.graves()))));
+        Table left = changes.stream().reduce(withoutLostGraves, KeyedSalvage::without, (one, other) -> other);
         StagedEdit staged = StagedEdit.ofSalvage(stores, left, token, level);
         Edit edit = changes.stream()
                 .flatMap(change -> change instanceof Publish publish ? Stream.of(publish) : Stream.empty())
                 .findAny()
+                .filter(publish -> table.keyed())
                 .map(publish -> resolve(stores, staged, publish))
                 .orElseGet(() -> staged.killing(DeadSet.NONE));
-        return edit.resetting();
+        return edit.withGraves(edit.graves(), losses.graves()).resetting();
     }
 
     private static Edit resolve(Stores stores, StagedEdit staged, Publish publish) {

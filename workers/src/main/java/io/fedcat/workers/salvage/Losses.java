@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  * @param files what is left in each of the file stores that were looked at
  * @param floors for each of the logs that were looked at, the first position of each of its lanes that a table may still show
  * @param firsts for the same lanes, the first position that can still be read. It may be below the floor.
- * @param deadFiles those that are lost
+ * @param deadFiles those of origins that are lost
+ * @param graves the files of graves that are lost
  * @param badRecords the files of them that are lost
  */
 public record Losses(
@@ -39,6 +40,7 @@ public record Losses(
         Map<String, LaneVector> floors,
         Map<String, LaneVector> firsts,
         List<DeadFile> deadFiles,
+        List<DeadFile> graves,
         List<String> badRecords) {
     static Losses find(WorkerContext context, Table table, Predicate<Source> wanted) {
         Map<String, FileRemains> files = new LinkedHashMap<>();
@@ -67,7 +69,14 @@ public record Losses(
                         context.stores().files(table, source).badRecords().lost());
             }
         }
-        return new Losses(table, files, floors, firsts, deadFiles, badRecords);
+        return new Losses(
+                table,
+                files,
+                floors,
+                firsts,
+                deadFiles.stream().filter(file -> !file.holdsGraves()).toList(),
+                deadFiles.stream().filter(DeadFile::holdsGraves).toList(),
+                badRecords);
     }
 
     /** Reads what the logs should still have, since a log's own check looks only at the two ends of each lane. */
@@ -110,6 +119,9 @@ public record Losses(
                             "lane %d of '%s' still has the positions %d to %d, but a collector has let them go. A salvage keeps them in the table"
                                     .formatted(range.lane(), log, range.from(), range.to())));
         }
+        graves.forEach(file ->
+                lines.add("the remembered deletes in %s are lost. Without them, a replay can bring those keys back"
+                        .formatted(file.path())));
         return lines;
     }
 

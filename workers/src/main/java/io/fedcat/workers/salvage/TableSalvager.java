@@ -86,14 +86,14 @@ public final class TableSalvager {
             if (changes.stream().anyMatch(Fold.class::isInstance)) {
                 LoadHistory.doubting(context).ifPresent(changes::add);
             }
-            if (!changes.isEmpty()) {
-                if (table.keyed()) {
+            if (!changes.isEmpty() || !losses.graves().isEmpty()) {
+                if (table.keyed() || !losses.graves().isEmpty()) {
                     KeyedSalvage.requireResolvable(losses, changes);
                     changes.add(
                             0,
                             KeyedSalvage.editFor(
                                     context.stores(),
-                                    table,
+                                    losses,
                                     turns.token(table.editStore().orElseThrow(), ClaimKind.EDIT),
                                     new TableClient(context).level(),
                                     changes));

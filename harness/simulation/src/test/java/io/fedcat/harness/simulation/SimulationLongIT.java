@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationLongIT {
     /** They take about a minute. */
@@ -42,10 +44,19 @@ class SimulationLongIT {
     @Test
     void keyedTablesStayEqualToADictionary() {
         for (long seed = -1; seed >= -KEYED_SEEDS; seed--) {
-            Result result = Simulator.play(seed);
-            assertThat(result.failure())
-                    .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
-                    .isEmpty();
+            assertPasses(seed);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-89, 52, 84, 91})
+    void seedsThatOnceFailedPass(long seed) {
+        assertPasses(seed);
+    }
+
+    private static void assertPasses(long seed) {
+        assertThat(Simulator.play(seed).failure())
+                .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
+                .isEmpty();
     }
 }

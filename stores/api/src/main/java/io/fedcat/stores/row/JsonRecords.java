@@ -330,7 +330,8 @@ public final class JsonRecords {
                 if (value != null) {
                     json.writeFieldName(projection.fields().get(i).name());
                     NestedJson.write(json, value);
-                } else if (!projection.logFields().get(i).isPath()) {
+                } else if (!projection.logFields().get(i).isPath()
+                        || projection.logFields().get(i).path().contains(".")) {
                     // Otherwise it would be read from what its name says, which may be another column's key.
                     json.writeNullField(projection.fields().get(i).name());
                 }

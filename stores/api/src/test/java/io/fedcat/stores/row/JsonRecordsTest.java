@@ -42,6 +42,19 @@ class JsonRecordsTest {
     }
 
     @Test
+    void aWrittenNullIsNotReadFromAnotherColumnOnItsPath() {
+        Projection columns = ofLog(
+                MarkChain.NONE,
+                List.of(new Field(1, "route", 1, true), new Field(2, "route.origin", 1, true)),
+                column(1, "route", "map<string, string>", false),
+                column(2, "origin", "string", false));
+
+        assertThat(decode(columns, columns.json().encode(Arrays.asList(Map.of("origin", "Busan"), null)))
+                        .get(1))
+                .isNull();
+    }
+
+    @Test
     void readsAMapWithALongKey() {
         Projection columns = oneColumn("map<string, int>", false);
         Map<String, Integer> hits = Map.of("k".repeat(60_000), 1);

@@ -18,11 +18,15 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericEnumSymbol;
 import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.io.Decoder;
+import org.apache.avro.io.ResolvingDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one value of Avro's, with its logical type, or passes over it. */
 final class AvroValues {
     private static final GenericData WITH_LOGICAL_TYPES = withLogicalTypes();
+
+    /** A schema that contains itself sets no limit, and a thread's stack overflows at about 1,000. */
+    private static final int MOST_DEPTH = 200;
 
     interface Reader {
         @Nullable
@@ -59,6 +63,12 @@ final class AvroValues {
 
     /** Avro's own skipping believes a negative length, and then reads earlier bytes again. */
     static void skip(Schema schema, Decoder in) throws IOException {
+        skip(schema, in, 0);
+    }
+
+    /** @param depth how many records enclose it */
+    private static void skip(Schema schema, Decoder in, int depth) throws IOException {
+        requireShallow(depth);
         switch (schema.getType()) {
             case NULL -> {}
             case BOOLEAN -> in.readBoolean();
@@ -70,23 +80,29 @@ final class AvroValues {
             case ENUM ->
                 Objects.checkIndex(in.readEnum(), schema.getEnumSymbols().size());
             case FIXED -> in.skipFixed(schema.getFixedSize());
-            case UNION -> skip(schema.getTypes().get(in.readIndex()), in);
+            case UNION -> skip(schema.getTypes().get(in.readIndex()), in, depth);
             case RECORD -> {
                 for (Schema.Field field : schema.getFields()) {
-                    skip(field.schema(), in);
+                    skip(field.schema(), in, depth + 1);
                 }
             }
             case ARRAY -> {
                 for (long left = in.readArrayStart(); left > 0; left = left == 1 ? in.arrayNext() : left - 1) {
-                    skip(schema.getElementType(), in);
+                    skip(schema.getElementType(), in, depth);
                 }
             }
             case MAP -> {
                 for (long left = in.readMapStart(); left > 0; left = left == 1 ? in.mapNext() : left - 1) {
                     skipBytes(in);
-                    skip(schema.getValueType(), in);
+                    skip(schema.getValueType(), in, depth);
                 }
             }
+        }
+    }
+
+    private static void requireShallow(int depth) throws IOException {
+        if (depth > MOST_DEPTH) {
+            throw new IOException("found records that are nested more than %s deep".formatted(MOST_DEPTH));
         }
     }
 
@@ -150,8 +166,20 @@ final class AvroValues {
     }
 
     private static final class StrictReader extends GenericDatumReader<Object> {
+        private int depth;
+
         StrictReader(Schema written) {
             super(written, written, WITH_LOGICAL_TYPES);
+        }
+
+        @Override
+        protected Object readRecord(Object old, Schema expected, ResolvingDecoder in) throws IOException {
+            try {
+                requireShallow(++depth);
+                return super.readRecord(old, expected, in);
+            } finally {
+                depth--;
+            }
         }
 
         /** It keeps the order of the entries. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -21,6 +22,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntConsumer;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -214,6 +217,45 @@ class RecordDecoderTest {
                             .get(0))
                     .isNull();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"absent", "cause"})
+    void aChainOfAvroRecordsIsReadUpToItsLimit(String field) {
+        register("/schemas/ids/85", Map.of("schema", """
+        {"type": "record", "name": "E", "fields": [{"name": "cause", "type": ["null", "E"]}]}"""));
+        WriterSchemas schemas = new WriterSchemas(Map.of("schema.registry.url", url()));
+        IntConsumer readChain = depth -> TopicSamplerTest.read(
+                schemas,
+                AvroRecordsTest.at(0, 0, join(id(85), HexFormat.of().parseHex("02".repeat(depth) + "00"))),
+                field,
+                "string");
+
+        readChain.accept(199);
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> readChain.accept(100_000))
+                .withMessageContaining("nested more than");
+    }
+
+    @Test
+    void aTombstonesKeyMayBeAnOptionalRecord() {
+        register("/schemas/ids/86", Map.of("schema", "[\"null\", %s]".formatted(OTHER.replace("long", "string"))));
+        Source log =
+                new Source("log", SourceKind.LOG, "/log", 0, List.of(new Field(1, "id", 1, false)), LaneBounds.NONE);
+        List<Column> key = List.of(new Column(1, "id", ColumnType.parse("string"), true));
+        var plain = new io.fedcat.model.schema.Schema(1, key);
+        var keyed =
+                new io.fedcat.model.schema.Schema(1, key, new UpsertSpec(List.of(), null, 0).in(plain), plain.layout());
+        Projection columns = ChangeRecords.of(new Table(TableName.parse("a.b"), 1, 1, keyed, List.of(log)), log)
+                .decoded();
+        RecordDecoder decoder = new RecordDecoder(columns, new WriterSchemas(Map.of("schema.registry.url", url())));
+
+        assertThat(AvroRecordsTest.decode(
+                                decoder,
+                                columns,
+                                new ConsumerRecord<>("events", 0, 0, join(id(86), new byte[] {2, 2, 'a'}), null))
+                        .get(0))
+                .isEqualTo("a");
     }
 
     @Test

@@ -1,13 +1,16 @@
 package io.fedcat.harness.simulation.model;
 
 import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.request.Commit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ public final class ChangeStream implements Write {
 
     private final Map<Integer, List<Event>> lanes = new TreeMap<>();
 
+    /** The ids whose graves a salvage may have given up. */
+    private final Set<Long> perhapsForgotten = new HashSet<>();
+
     public void append(int lane, List<Event> events) {
         lanes.computeIfAbsent(lane, none -> new ArrayList<>()).addAll(events);
     }
@@ -26,6 +32,11 @@ public final class ChangeStream implements Write {
     public void explain(Commit commit, @Nullable Object sender, Sighting seen, State next) {
         Map<Integer, Long> givenUpBelow = new TreeMap<>();
         for (Change change : commit.changes()) {
+            if (change instanceof Edit edit
+                    && edit.reset()
+                    && edit.absorbs().stream().anyMatch(path -> path.endsWith(".graves"))) {
+                perhapsForgotten.addAll(next.graves().keySet());
+            }
             if (change instanceof HandOff salvage) {
                 salvage.ranges().forEach(range -> givenUpBelow.put(range.lane(), range.to()));
             }
@@ -46,6 +57,9 @@ public final class ChangeStream implements Write {
         long id = event.cells.id();
         // After a restore the lanes may come in another order. A record that loses then has been taken in all the same.
         next.statuses().add(String.valueOf(event.cells.values().get(Column.STATUS)));
+        if (perhapsForgotten.contains(id) && event.cells.areShownBy(seen.rows().get(id))) {
+            next.graves().remove(id);
+        }
         if (!counts(event, next)) {
             return;
         }
