@@ -65,6 +65,10 @@ final class ExportQueue<T> {
     private boolean preparing;
     private CompletableFuture<Void> expecting = CompletableFuture.completedFuture(null);
     private int unfinished;
+
+    /** When an export last ended, or began while none was under way. */
+    private long progressAtNanos;
+
     private @Nullable Begun<T> last;
 
     /** The result that all waiting requests share; null if none waits. */
@@ -112,6 +116,13 @@ final class ExportQueue<T> {
         return result;
     }
 
+    /** Whether a request would wait behind exports of which none has ended for so long. */
+    synchronized boolean isStuckFor(Duration patience) {
+        return unfinished > 0
+                && (preparing || unfinished == MAX_UNFINISHED)
+                && nanoClock.getAsLong() - progressAtNanos > patience.toNanos();
+    }
+
     private synchronized void startNext() {
         if (preparing || unfinished == MAX_UNFINISHED || next == null || newest == null) {
             return;
@@ -130,6 +141,7 @@ final class ExportQueue<T> {
         CompletableFuture<T> result = next;
         next = null;
         preparing = true;
+        progressAtNanos = unfinished == 0 ? nanoClock.getAsLong() : progressAtNanos;
         unfinished++;
         last = new Begun<>(table.changedAt(), nanoClock.getAsLong(), result);
         var unused = CompletableFuture.supplyAsync(() -> exporter.export(table, held), threads)
@@ -159,6 +171,7 @@ final class ExportQueue<T> {
 
     private synchronized void finished() {
         activeAtNanos = nanoClock.getAsLong();
+        progressAtNanos = activeAtNanos;
         unfinished--;
         startNext();
     }

@@ -79,6 +79,7 @@ final class Routes implements Handler<HttpServerRequest> {
             return;
         }
         RequestMemory.Account account = memory.open(String.valueOf(request.getHeader(HttpHeaders.AUTHORIZATION)));
+        request.response().closeHandler(callerHasGone -> account.close());
         CompletableFuture<Reply> reply;
         try {
             reply = route(request, account).thenApply(ready -> {
@@ -159,7 +160,8 @@ final class Routes implements Handler<HttpServerRequest> {
             RequestMemory.Account account) {
         return caller.cut(reference)
                 .thenCompose(cut -> {
-                    account.raiseTo(Footprint.ofRequest(cut.table()));
+                    account.raiseTo(
+                            Footprint.ofRequest(cut.table()), cut.table().name());
                     return snapshots.load(
                             cut.table(),
                             () -> reference.version() == null ? lagPins.oldestHeld(cut, caller::hold) : Long.MAX_VALUE,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the tables of cuts into replies to {@code loadTable}. All callers share it, each after taking a cut of their own. */
 final class Snapshots implements AutoCloseable {
     private static final Duration FORGET_WHEN_IDLE_FOR = Duration.ofHours(1);
+    private static final Duration FIRST_PATIENCE = Duration.ofSeconds(90);
 
     /**
      * @param restoredAt because a restore takes a table back to an earlier {@code changedAt}
@@ -46,7 +47,8 @@ final class Snapshots implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
     record Replies(byte[] usual, Supplier<byte[]> allowingNegativeZero) {}
 
-    private record Kept(ExportQueue<Replies> queue, long heapBytes) {}
+    /** @param patience how long its queue may be stuck, as on a read that never returns, before another takes its place */
+    private record Kept(ExportQueue<Replies> queue, Duration patience, long heapBytes) {}
 
     private final Stores stores;
     private final CompletableFuture<Void> firstBusy = new CompletableFuture<>();
@@ -85,9 +87,7 @@ final class Snapshots implements AutoCloseable {
         // It is weighed again at each load, since a table may have grown.
         long heapBytes = Footprint.ofExports(table);
         return queues.asMap()
-                .compute(
-                        key,
-                        (unused, kept) -> new Kept(kept == null ? newQueue(key.dialect()) : kept.queue(), heapBytes))
+                .compute(key, (unused, kept) -> renewed(kept, key.dialect(), heapBytes))
                 .queue()
                 .request(
                         table,
@@ -105,6 +105,16 @@ final class Snapshots implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    /** The patience doubles, so that an export which is only slow does end, and a silent store gathers few threads. */
+    private Kept renewed(@Nullable Kept kept, Dialect dialect, long heapBytes) {
+        if (kept == null) {
+            return new Kept(newQueue(dialect), FIRST_PATIENCE, heapBytes);
+        }
+        return kept.queue().isStuckFor(kept.patience())
+                ? new Kept(newQueue(dialect), kept.patience().multipliedBy(2), heapBytes)
+                : new Kept(kept.queue(), kept.patience(), heapBytes);
     }
 
     private ExportQueue<Replies> newQueue(Dialect dialect) {

@@ -45,6 +45,22 @@ class ExportQueueTest {
     }
 
     @Test
+    void itIsStuckOnlyWhileAnExportDoesNotEnd() {
+        ExportQueue<Long> queue =
+                new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);
+        Duration minute = Duration.ofMinutes(1);
+        now.addAndGet(2 * minute.toNanos());
+        queue.request(at(5), () -> 3, this::noCut);
+        assertThat(queue.isStuckFor(minute)).isFalse();
+
+        now.addAndGet(2 * minute.toNanos());
+        assertThat(queue.isStuckFor(minute)).isTrue();
+
+        started.remove().run();
+        assertThat(queue.isStuckFor(minute)).isFalse();
+    }
+
+    @Test
     void noRequestGetsAnExportThatBeganBeforeIt() {
         ExportQueue<Long> queue =
                 new ExportQueue<>((table, lag) -> completedFuture(table.changedAt()), started::add, now::get);

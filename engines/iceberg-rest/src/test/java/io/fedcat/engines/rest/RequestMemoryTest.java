@@ -2,6 +2,7 @@ package io.fedcat.engines.rest;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.table.TableName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,17 @@ class RequestMemoryTest {
 
         unread.close();
         memory.open("greedy").raiseTo(1);
+    }
+
+    @Test
+    void theCallersOfOneTableLeaveRoomForAnother() {
+        TableName hung = TableName.parse("a.hung");
+        for (int i = 0; i < 10; i++) {
+            memory.open("shared").raiseTo(10, hung);
+        }
+
+        assertThatThrownBy(() -> memory.open("shared").raiseTo(10, hung)).hasMessageContaining("expected memory");
+        memory.open("shared").raiseTo(10, TableName.parse("a.sound"));
     }
 
     @Test

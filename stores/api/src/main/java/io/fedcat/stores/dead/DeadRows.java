@@ -1,6 +1,5 @@
 package io.fedcat.stores.dead;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
@@ -10,6 +9,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.SharedReads;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.cache.SharedThreads;
@@ -49,11 +49,6 @@ public final class DeadRows {
 
     private record Known(Object value, long bytes) {}
 
-    /** The thread that was making a value may have failed for a reason of its own, such as a cancelled query. So the others try too. */
-    private record Failure() {}
-
-    private static final Known FAILED = new Known(new Failure(), 0);
-
     /** A busy table has several cuts a second, and what is worked out for one is soon of no use. */
     private static final Duration CUT_LIFE = Duration.ofSeconds(5);
 
@@ -67,12 +62,14 @@ public final class DeadRows {
 
     private final Stores stores;
     private final Semaphore readsAhead = new Semaphore(MOST_READS_AHEAD);
-    private final AsyncCache<Object, Known> known = Caffeine.newBuilder()
+    private final SharedReads<Object, Known> reads = new SharedReads<>();
+
+    private final Cache<Object, Known> known = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
             .<Object, Known>weigher((key, value) -> weightOf(value.bytes))
             .expireAfter(Expiry.<Object, Known>accessing((key, value) -> isOfOneCut(key) ? CUT_LIFE : FILE_LIFE))
             .executor(Runnable::run)
-            .buildAsync();
+            .build();
 
     /** Each file's mask in the cut that was last asked about. */
     private final Cache<FileKey, Mask> masks = Caffeine.newBuilder()
@@ -105,7 +102,7 @@ public final class DeadRows {
         }
         SetKey newest =
                 new SetKey(Tenancy.of(table, table.editStore().orElseThrow()), List.of(dead.get(dead.size() - 1)));
-        if (!known.asMap().containsKey(newest) && readsAhead.tryAcquire()) {
+        if (!known.asMap().containsKey(newest) && !reads.isUnderWay(newest) && readsAhead.tryAcquire()) {
             var unused = CompletableFuture.runAsync(() -> of(table, newest.dead), READERS)
                     .whenComplete((read, failure) -> readsAhead.release());
         }
@@ -228,7 +225,7 @@ public final class DeadRows {
         List<DeadSet> replaced = new ArrayList<>();
         for (DeadFile file : before) {
             if (!file.holdsGraves() && !now.contains(file)) {
-                Known found = known.synchronous().getIfPresent(new SetKey(store, List.of(file)));
+                Known found = known.getIfPresent(new SetKey(store, List.of(file)));
                 if (found == null || !(found.value instanceof DeadSet set)) {
                     return Optional.empty();
                 }
@@ -265,24 +262,13 @@ public final class DeadRows {
         return (int) Math.min(Integer.MAX_VALUE, 500 + bytes);
     }
 
-    /** Threads that want one value wait for the first. No lock is held meanwhile, since a value is made of others. */
     private <T> T remembered(Object key, Class<T> type, ToLongFunction<T> bytes, Supplier<T> make) {
-        CompletableFuture<Known> own = new CompletableFuture<>();
-        CompletableFuture<Known> first = known.asMap().putIfAbsent(key, own);
-        Known found = first == null ? FAILED : first.join();
-        if (found.value instanceof Failure) {
-            Known made = FAILED;
-            try {
-                T value = make.get();
-                made = new Known(value, bytes.applyAsLong(value));
-                return value;
-            } finally {
-                if (made.value instanceof Failure) {
-                    known.asMap().remove(key, own);
-                }
-                own.complete(made);
-            }
-        }
-        return type.cast(found.value);
+        Supplier<Known> once = () -> Objects.requireNonNullElseGet(known.getIfPresent(key), () -> {
+            T value = make.get();
+            Known made = new Known(value, bytes.applyAsLong(value));
+            known.put(key, made);
+            return made;
+        });
+        return type.cast(Objects.requireNonNullElseGet(known.getIfPresent(key), () -> reads.get(key, once)).value);
     }
 }

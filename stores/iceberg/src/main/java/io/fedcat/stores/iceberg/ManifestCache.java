@@ -2,7 +2,9 @@ package io.fedcat.stores.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fedcat.stores.SharedReads;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,8 @@ final class ManifestCache {
     }
 
     private record Key(ManifestCache owner, Object name) {}
+
+    private static final SharedReads<Key, Sized> READS = new SharedReads<>();
 
     private static final Cache<Key, Sized> ENTRIES = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
@@ -38,14 +42,19 @@ final class ManifestCache {
      * @param load is given the value that did not suffice, or null
      */
     <T extends Sized> T get(Object name, Class<T> type, Predicate<T> suffices, Function<@Nullable T, T> load) {
+        Key key = new Key(this, name);
+        AtomicBoolean loaded = new AtomicBoolean();
         T found = find(name, type);
-        if (found != null && suffices.test(found)) {
-            return found;
+        while (found == null || !(loaded.get() || suffices.test(found))) {
+            found = type.cast(READS.get(key, () -> {
+                T current = find(name, type);
+                T sufficient = current != null && suffices.test(current) ? current : load.apply(current);
+                ENTRIES.put(key, sufficient);
+                loaded.set(true);
+                return sufficient;
+            }));
         }
-        return type.cast(ENTRIES.asMap().compute(new Key(this, name), (key, cached) -> {
-            T current = type.cast(cached);
-            return current != null && suffices.test(current) ? current : load.apply(current);
-        }));
+        return found;
     }
 
     void clear() {
