@@ -41,8 +41,7 @@ public interface LaneStore extends Store {
     long positionAt(LaneRange range, Instant time);
 
     /**
-     * {@link #positionAt} for ranges of different lanes, which a remote store may be able to ask about in one request. A row that follows
-     * one of that time, even one before its range, may count as young whatever its own timestamp says.
+     * {@link #positionAt} for ranges of different lanes, which a remote store may be able to ask about in one request.
      */
     default long[] positionsAt(List<LaneRange> ranges, Instant time) {
         return ranges.stream().mapToLong(range -> positionAt(range, time)).toArray();

@@ -318,16 +318,11 @@ final class KafkaLog implements LogStore {
 
     @Override
     public long positionAt(LaneRange range, Instant time) {
-        return positionsAt(List.of(range), time, true)[0];
+        return positionsAt(List.of(range), time)[0];
     }
 
     @Override
-    public long[] positionsAt(List<LaneRange> ranges, Instant time) {
-        return positionsAt(ranges, time, false);
-    }
-
-    /** @param exactly whether to look past a young record that has moved, which takes a fetch for each lane after every hand-off */
-    private long[] positionsAt(List<LaneRange> ranges, Instant wanted, boolean exactly) {
+    public long[] positionsAt(List<LaneRange> ranges, Instant wanted) {
         Instant time = longestStay()
                 .map(stay -> Instant.now().minus(stay))
                 .filter(wanted::isBefore)
@@ -335,21 +330,18 @@ final class KafkaLog implements LogStore {
         Map<Integer, ListOffsetsResultInfo> first =
                 topic.firstFrom(ranges.stream().map(LaneRange::lane).toList(), time.toEpochMilli());
         return ranges.stream()
-                .mapToLong(range -> positionAt(range, time, requireNonNull(first.get(range.lane())), exactly))
+                .mapToLong(range -> positionAt(range, time, requireNonNull(first.get(range.lane()))))
                 .toArray();
     }
 
     /** @param first the partition's first record from that time on */
-    private long positionAt(LaneRange range, Instant time, ListOffsetsResultInfo first, boolean exactly) {
+    private long positionAt(LaneRange range, Instant time, ListOffsetsResultInfo first) {
         if (first.offset() < 0 || first.offset() >= range.to()) {
             return range.to();
         }
         long from = Math.max(range.from(), first.offset());
         long latestMs = LaneStore.latestPlausibleMs(time);
         Timed found = new Timed(first.offset(), first.timestamp());
-        if (!exactly && found.isWithin(time.toEpochMilli(), latestMs)) {
-            return from;
-        }
         // The broker's search always begins at the start of the partition. So it cannot look past a record of the
         // future, nor past one that has moved already.
         boolean isYoung = Stream.of(found, lastYoung.get(range.lane()))

@@ -233,8 +233,8 @@ class KafkaLongIT extends LogStoreContract {
 
         assertThat(log.positionAt(LaneRange.of(0, 1, 3), now)).isEqualTo(2);
         assertThat(log.positionsAt(List.of(LaneRange.of(0, 1, 3)), now))
-                .as("for a mover, until that record is old")
-                .containsExactly(1);
+                .as("for a mover")
+                .containsExactly(2);
         assertThat(log.positionsAt(List.of(LaneRange.of(0, 1, 3)), now.plusMillis(1)))
                 .containsExactly(3);
     }
