@@ -321,6 +321,10 @@ public final class Catalog implements CatalogView {
                 found.tally().correctedAt());
     }
 
+    public boolean isQuarantined(TableName name) {
+        return state.restores().quarantined().contains(name);
+    }
+
     /** Whether edits have added rows in the lanes of other authors than statements. */
     public boolean hasRowsOfOtherAuthors(TableName name) {
         return state.tables().get(name).tally().authorship() == Authorship.ROWS_BEYOND_LANE_0;

@@ -24,6 +24,7 @@ import static io.fedcat.model.error.ErrorCode.UNKNOWN_TABLE;
 import static io.fedcat.model.error.ErrorCode.WRONG_SOURCE_KIND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
@@ -39,6 +40,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -56,6 +58,21 @@ class BadInputTest {
     private static final TableName FRESH = TableName.parse("tidewater.fresh");
 
     private final Fixture f = new Fixture();
+
+    @Test
+    void aCommitWhoseResultBreaksAnInvariantIsRefused() {
+        Fixture flawed = new Fixture();
+        State state = flawed.catalog.state();
+        TableState sound = state.tables().get(Fixture.EVENTS);
+        TableState withoutIds = sound.with(sound.table(), 0);
+        flawed.catalog = new Catalog(
+                state.with(state.tables().changed(Fixture.EVENTS, sound, withoutIds, state.version(), state.level())));
+
+        flawed.refuse(
+                ErrorCode.INTERNAL, new DetachSource(Fixture.EVENTS, flawed.schemaId(), "rows"), "a bug in fedcat");
+
+        flawed.save(Fixture.create(TableName.parse("other.events"), 1));
+    }
 
     @Test
     void namesThatDoNotExist() {

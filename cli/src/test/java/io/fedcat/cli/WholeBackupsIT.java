@@ -180,6 +180,74 @@ class WholeBackupsIT {
     }
 
     @Test
+    void noBackupGoesIntoAnEmptyMountPoint() throws IOException {
+        Path volume = dir.resolve("volume");
+        try (LocalCluster cluster =
+                cluster("original").backupDir(volume.resolve("backups")).start()) {
+            BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
+            awaitBackup(cluster, volume.resolve("backups"));
+            table.ingest(0, 1);
+            awaitBackup(cluster, volume.resolve("backups"));
+            cluster.node(0).kill();
+            Files.move(volume, dir.resolve("away"));
+            Files.createDirectory(volume);
+            cluster.start();
+
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backups_failing") == 1);
+            assertThat(volume).isEmptyDirectory();
+
+            Files.move(dir.resolve("away/backups"), volume.resolve("backups"));
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backups_failing") == 0);
+        }
+    }
+
+    @Test
+    void aBackupThatIsAheadOfTheCatalogIsKeptAndReportedAndStopsNoOther() throws IOException {
+        Path backups = dir.resolve("backups");
+        try (LocalCluster cluster = cluster("original").backupDir(backups).start()) {
+            BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
+            awaitBackup(cluster, backups);
+            String ahead = cluster.node(0).config().cluster() + ".900000000000000.v999.backup";
+            Files.createFile(backups.resolve(ahead));
+
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backups_failing") == 1);
+            double before = table.metric("fedcat_backup_version");
+            table.ingest(0, 1);
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backup_version") > before);
+            Run.of("backup show", backups).assertFailed(ExitCode.FAILED, "went back");
+
+            Files.delete(backups.resolve(ahead + ".forgotten"));
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backups_failing") == 0);
+        }
+    }
+
+    @Test
+    void anEarlierClientCanNeitherCheckNorDiscardARestoredTable() throws IOException {
+        Path backup = dir.resolve("backup");
+        try (LocalCluster original = cluster("original").start()) {
+            new BackedUpTable(original, dir, "t.t")
+                    .create()
+                    .run("backup create " + backup)
+                    .text();
+        }
+        try (LocalCluster restored = cluster("restored")
+                .retention(Duration.ofHours(1))
+                .restoring(backup)
+                .start()) {
+            HttpURLConnection restores = (HttpURLConnection)
+                    restored.node(0).url().resolve("/v1/restores").toURL().openConnection();
+            restores.setRequestProperty("Fedcat-Level", "11");
+            assertThat(restores.getResponseCode()).isEqualTo(404);
+            assertThat(restores.getErrorStream()).asString(UTF_8).contains("Upgrade this client");
+
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
+            table.run("backup check").text();
+            table.run("backup create " + dir.resolve("next")).text();
+            assertRefusedToAnEarlierClient(restored.node(0), "retention");
+        }
+    }
+
+    @Test
     void aSecuredVoterRecordsItsBackupsThroughTheLeader() throws IOException {
         Path backups = dir.resolve("backups");
         try (LocalCluster cluster =

@@ -146,6 +146,20 @@ public final class LocalCluster implements AutoCloseable {
         return urls().stream().map(URI::toString).collect(joining(","));
     }
 
+    /** Likewise. A new client cannot tell an outsider from a voter that waits for its majority, and would wait for it. */
+    public String catalogUrlWithoutOutsiders() {
+        List<URI> outsiders = nodes.stream()
+                .filter(node -> node.status()
+                        .filter(status -> status.role() == NodeStatus.Role.OUTSIDER)
+                        .isPresent())
+                .map(LocalNode::url)
+                .toList();
+        return urls().stream()
+                .filter(url -> !outsiders.contains(url))
+                .map(URI::toString)
+                .collect(joining(","));
+    }
+
     public ClientOptions clientOptions() {
         return ClientOptions.of(urls()).withCredentials(credentials);
     }

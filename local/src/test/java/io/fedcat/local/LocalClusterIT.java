@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.net.Port;
+import io.fedcat.model.cluster.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,22 @@ class LocalClusterIT {
             assertThat(deaf.isServing()).isFalse();
             cluster.network().heal();
             deaf.awaitServing();
+        }
+    }
+
+    @Test
+    void theUrlsForClientsLeaveOutsidersOut() {
+        try (LocalCluster cluster = LocalCluster.in(dir).nodes(1).start()) {
+            LocalNode outsider = cluster.addNode();
+            assertThat(Patience.until(
+                            Patience.LONG,
+                            () -> outsider.status()
+                                    .filter(status -> status.role() == NodeStatus.Role.OUTSIDER)
+                                    .isPresent()))
+                    .isTrue();
+
+            assertThat(cluster.catalogUrlWithoutOutsiders())
+                    .isEqualTo(cluster.node(0).url().toString());
         }
     }
 

@@ -181,7 +181,8 @@ final class Server {
                         new BackupDirectory(Path.of(path)),
                         config.cluster(),
                         config.member().name(),
-                        voter));
+                        voter,
+                        Path.of(config.dataDir())));
         backups.ifPresent(AutomaticBackups::start);
         ReplayWait.await(raft.machine(), loadedIndex, behind);
         HttpApi api = HttpApi.start(

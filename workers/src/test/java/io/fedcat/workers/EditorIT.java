@@ -39,6 +39,7 @@ import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.inspect.Inspector;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
@@ -90,6 +91,18 @@ class EditorIT extends OnOneTable {
         assertThat(shipments.stores().log(table, table.source(LOG)).kept()).isEmpty();
         assertThat(shipments.stores().rows(table, table.source(ROWS)).kept()).isEmpty();
         assertThat(shipments.scan(pinned)).isEqualTo(before);
+    }
+
+    @Test
+    void theHealthCountsNoDeadRow() {
+        Inspector inspector = new Inspector(shipments.context("inspector"));
+        correct(List.of(deletion(1), deletion(101), deletion(102), deletion(201), setStatus(2, "updated")));
+
+        inspector.round();
+
+        assertThat(inspector.findings())
+                .extracting(source -> source.name() + " " + source.rows())
+                .containsExactlyInAnyOrder(LOG + " 99", ROWS + " 98", FILES + " 99");
     }
 
     @Test

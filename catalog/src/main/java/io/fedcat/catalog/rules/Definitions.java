@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.Marks;
 import io.fedcat.catalog.tables.TableState;
@@ -373,7 +374,16 @@ final class Definitions {
             }
         }
         draft.define(state);
-        state.verify();
+        try {
+            state.verify();
+        } catch (BrokenInvariant broken) {
+            // Only the draft is at fault, and every voter finds the same. One that does not is halted for its running
+            // hash.
+            throw draft.level().has(FormatLevel.LEVEL_14)
+                    ? ErrorCode.INTERNAL.exception(
+                            "a bug in fedcat: %s. Please report it", String.valueOf(broken.getMessage()))
+                    : broken;
+        }
     }
 
     /** A row's origin is its source's name, lane and position, whatever the source's kind, and no two rows may share one. */

@@ -39,7 +39,7 @@ public final class ClusterCommand extends CatalogCommand {
         ClusterReport report = ClusterReport.of(cluster);
         print(
                 report,
-                report.text() + "\n\nexport FEDCAT_URL=" + cluster.catalogUrl()
+                report.text() + "\n\nexport FEDCAT_URL=" + cluster.catalogUrlWithoutOutsiders()
                         + cluster.keyring()
                                 .map(keyring -> "\n" + SecurityCommand.exports(keyring))
                                 .orElse(""));

@@ -70,7 +70,7 @@ enum Service {
             case ICEBERG_REST -> reserve(cluster, security == null ? "http" : "https", 8181, reserved);
             case SQL_SERVER -> reserve(cluster, security == null ? "grpc" : "grpc+tls", 32010, reserved);
         };
-        List<String> arguments = new ArrayList<>(List.of(command, "--catalog", cluster.catalogUrl()));
+        List<String> arguments = new ArrayList<>(List.of(command, "--catalog", cluster.catalogUrlWithoutOutsiders()));
         if (url != null) {
             arguments.addAll(
                     this == SQL_SERVER

@@ -47,7 +47,7 @@ public final class UpCommand extends CatalogCommand implements Runnable {
         }
         ClusterReport report = ClusterReport.of(cluster);
         Map<String, String> variables = new LinkedHashMap<>();
-        variables.put("FEDCAT_URL", cluster.catalogUrl());
+        variables.put("FEDCAT_URL", cluster.catalogUrlWithoutOutsiders());
         variables.put("FEDCAT_SQL_URL", String.valueOf(report.sqlUrl()));
         variables.put("FEDCAT_STORE_DIR", cluster.dir().resolve("stores").toString());
         cluster.keyring().ifPresent(keyring -> {

@@ -7,6 +7,9 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.RecordBackup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -51,13 +54,18 @@ public final class AutomaticBackups {
     private final String name;
     private final Voter voter;
 
+    /** A file on the voter's own disk. It names the directory in which the voter has seen backups of its cluster. */
+    private final Path usedNote;
+
     private Backup.@Nullable Contents lastSeen;
     private long changedAtMs;
     private long lookAtMs;
     private long tookMs;
     private volatile boolean failing;
+    private volatile boolean wentBack;
 
-    public AutomaticBackups(BackupDirectory directory, String cluster, String name, Voter voter) {
+    public AutomaticBackups(BackupDirectory directory, String cluster, String name, Voter voter, Path dataDirectory) {
+        this.usedNote = dataDirectory.resolve("backup-dir");
         this.directory = directory;
         this.cluster = cluster;
         this.name = name;
@@ -70,9 +78,9 @@ public final class AutomaticBackups {
         var unused = thread.scheduleWithFixedDelay(this::look, 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Whether the directory failed when it was last used. */
+    /** Whether the directory failed when it was last used, or has backups of commits that the catalog has forgotten. */
     public boolean isFailing() {
-        return failing;
+        return failing || wentBack;
     }
 
     /** Takes a backup if one is due. */
@@ -103,7 +111,11 @@ public final class AutomaticBackups {
     private void backUpIfDue(Catalog catalog) throws IOException {
         long nowMs = catalog.clock().clockMs();
         long intervalMs = intervalMs(catalog);
+        keepForgottenBackups(catalog);
         Optional<BackupDirectory.Entry> newest = directory.newestOf(cluster);
+        if (newest.isPresent()) {
+            noteDirectory();
+        }
         long dueAtMs = newest.map(entry -> entry.clockMs() + intervalMs).orElse(nowMs);
         if (nowMs < dueAtMs) {
             lookAtMs = dueAtMs;
@@ -112,6 +124,55 @@ public final class AutomaticBackups {
             lookAtMs = nowMs + intervalMs(catalog);
         } else {
             lookAtMs = nowMs + Math.min(intervalMs, SHORTEST_INTERVAL_MS);
+        }
+    }
+
+    /** A backup that is ahead of its catalog proves that the disks went back. It would put off all later ones, and then be deleted. */
+    private void keepForgottenBackups(Catalog applied) throws IOException {
+        List<BackupDirectory.Entry> suspects = directory.entriesOf(cluster).stream()
+                .filter(entry -> isAhead(entry, applied))
+                .toList();
+        if (!suspects.isEmpty()) {
+            Catalog confirmed = voter.confirmed();
+            for (BackupDirectory.Entry entry : suspects) {
+                if (isAhead(entry, confirmed)) {
+                    directory.markForgotten(entry);
+                }
+            }
+        }
+        List<Path> forgotten = directory.forgottenOf(cluster);
+        if (!forgotten.isEmpty() && !wentBack) {
+            LOG.error(
+                    "The catalog has gone back, and lacks commits that these backups have: {}. Restore the last of them, or move them away",
+                    forgotten);
+        }
+        wentBack = !forgotten.isEmpty();
+    }
+
+    private static boolean isAhead(BackupDirectory.Entry entry, Catalog catalog) {
+        return entry.clockMs() > catalog.clock().clockMs() || entry.version() > catalog.version();
+    }
+
+    /** A backup in an empty mount point would let collectors free what those on the volume need. */
+    private void requireSameDirectory(Catalog confirmed) throws IOException {
+        if (confirmed.backups().isSet()
+                && isNoted()
+                && !wentBack
+                && directory.newestOf(cluster).isEmpty()) {
+            throw new IOException(
+                    "expected the cluster's earlier backups there; found none. Mount its volume or, to begin anew, delete "
+                            + usedNote);
+        }
+    }
+
+    private boolean isNoted() throws IOException {
+        return Files.exists(usedNote)
+                && Files.readString(usedNote).equals(directory.path().toString());
+    }
+
+    private void noteDirectory() throws IOException {
+        if (!isNoted()) {
+            Files.writeString(usedNote, directory.path().toString());
         }
     }
 
@@ -129,6 +190,7 @@ public final class AutomaticBackups {
 
     private void backUp() throws IOException {
         Catalog catalog = voter.confirmed();
+        requireSameDirectory(catalog);
         try (BackupDraft draft = directory.draft(cluster, name)) {
             if (records(catalog) && !catalog.backups().isSet()) {
                 // A trial first. Otherwise a voter that cannot write would pause collection again after each release.
@@ -138,6 +200,7 @@ public final class AutomaticBackups {
             }
             draft.publishAs(directory.fileFor(write(catalog, draft)));
         }
+        noteDirectory();
         directory.deleteOlder(cluster);
         if (failing) {
             LOG.info("Backups are written to {} again", directory.path());

@@ -6,8 +6,11 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
 /** Where voters put their backups. Any number of voters and clusters may share it, and files of other names are left alone. */
 public record BackupDirectory(Path path) {
     private static final int KEPT = 3;
+    private static final String FORGOTTEN = ".forgotten";
     private static final Pattern NAME = Pattern.compile("([\\w-]+)\\.(\\d{15})\\.v(\\d{1,18})\\.backup");
 
     /** What a file's name says. */
@@ -40,6 +44,13 @@ public record BackupDirectory(Path path) {
                 .max(Comparator.comparingLong(Entry::version))
                 .orElseThrow(() ->
                         new IOException("expected a backup that a voter wrote in %s; found none".formatted(path)));
+        List<Path> forgotten = forgottenOf(last.cluster());
+        if (!forgotten.isEmpty()) {
+            throw new IOException(
+                    ("expected the backups in %s to be of one history; found that their catalog went back. Name %s for"
+                                    + " the commits that it forgot, or %s for those that it saved afterwards")
+                            .formatted(path, Collections.max(forgotten), last.file()));
+        }
         if (candidates.size() > 1 && !continuesAll(last, candidates)) {
             throw new IOException(
                     "expected the backups in %s to be of one history; found those of several. Name one of these, the newest of each cluster:%s"
@@ -69,6 +80,22 @@ public record BackupDirectory(Path path) {
         return entriesOf(cluster).stream().reduce((older, newer) -> newer);
     }
 
+    /** Keeps for good a backup whose commits the catalog has forgotten. */
+    void markForgotten(Entry entry) throws IOException {
+        try {
+            Files.move(entry.file(), path.resolve(nameOf(entry.file()) + FORGOTTEN), StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException expected) {
+            // Another voter was first.
+        }
+    }
+
+    List<Path> forgottenOf(String cluster) throws IOException {
+        return files().stream()
+                .filter(file ->
+                        nameOf(file).startsWith(cluster + ".") && nameOf(file).endsWith(FORGOTTEN))
+                .toList();
+    }
+
     BackupDraft draft(String cluster, String voter) throws IOException {
         String prefix = ".%s.%s.".formatted(cluster, voter);
         Files.createDirectories(path);
@@ -93,7 +120,7 @@ public record BackupDirectory(Path path) {
         }
     }
 
-    private List<Entry> entriesOf(String cluster) throws IOException {
+    List<Entry> entriesOf(String cluster) throws IOException {
         return entries().stream()
                 .filter(entry -> entry.cluster().equals(cluster))
                 .toList();

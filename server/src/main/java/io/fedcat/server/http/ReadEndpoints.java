@@ -28,6 +28,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -36,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The linearizable reads. Each checks its parameters, waits for the barrier, and only then looks at the catalog. */
 final class ReadEndpoints {
+    /** See {@link HttpExchange#parserLevel}. */
+    private static final Set<Query.Kind> HARMLESS_TO_OTHER_TOOLS =
+            Set.of(Query.Kind.CLAIMS, Query.Kind.ROW_COUNTS, Query.Kind.RESTORES);
+
     /** A node that is cut off hears of no change, so a waiting request passes the barrier again this often. */
     private static final long RECHECK_MS = 500;
 
@@ -180,7 +185,7 @@ final class ReadEndpoints {
                 () -> JsonReply.collect(
                         runner.run(
                                 query.askedBy(
-                                        query.kind() == Query.Kind.CLAIMS || query.kind() == Query.Kind.ROW_COUNTS
+                                        HARMLESS_TO_OTHER_TOOLS.contains(query.kind())
                                                 ? exchange.parserLevel()
                                                 : exchange.clientLevel()),
                                 exchange.rights(),

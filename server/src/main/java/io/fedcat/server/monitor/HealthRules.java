@@ -39,6 +39,11 @@ final class HealthRules {
         List<String> problems = new ArrayList<>(report == null ? List.of() : report.problems());
         EnumSet<Status> fitting = EnumSet.of(
                 !problems.isEmpty() ? Status.FAILING : reported.isEmpty() ? Status.UNMONITORED : Status.HEALTHY);
+        boolean quarantined = catalog.isQuarantined(table.name());
+        if (quarantined) {
+            fitting.add(Status.UNATTENDED);
+            problems.add("It is in quarantine since a restore, so nothing may write to it. Run 'fedcat backup check'.");
+        }
         List<SourceHealth> sources = new ArrayList<>();
         for (Source source : table.sources()) {
             SourceHealth health = reported.stream()
@@ -46,7 +51,10 @@ final class HealthRules {
                     .findAny()
                     .orElseGet(() -> fromCatalog(source, unmovedMs));
             sources.add(health);
-            if (pool == null && source.kind() == SourceKind.LOG && !hasPublisher(catalog, table, source)) {
+            if (!quarantined
+                    && pool == null
+                    && source.kind() == SourceKind.LOG
+                    && !hasPublisher(catalog, table, source)) {
                 fitting.add(Status.UNATTENDED);
                 problems.add("Nothing publishes '" + source.name()
                         + "', so queries miss its new records. Start 'fedcat workers'.");

@@ -37,10 +37,18 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
         if (collected != null) {
             // An earlier collector would pass over the dead files.
             collected.requireReadableBy(query.client());
+            if (collected.id() < catalog.tag().restoredAt() && catalog.level().has(FormatLevel.LEVEL_12)) {
+                // An earlier 'backup discard' needs only this, and would give the kept rows up uncounted.
+                query.client().requireOfClient(FormatLevel.LEVEL_12, "the retention of a restored table");
+            }
         }
         if (query.kind() == Query.Kind.ROW_COUNTS && catalog.hasRowsOfOtherAuthors(query.table())) {
             // An earlier 'verify' would report those rows as lost.
             query.client().requireOfClient(FormatLevel.LEVEL_14, "the row counts of " + query.table());
+        }
+        if (query.kind() == Query.Kind.RESTORES) {
+            // Every check and export begins here. An earlier one would pass over evidence that it does not know.
+            query.client().requireOfClient(catalog.level(), "a recovery");
         }
         return switch (query.kind()) {
             case TABLES ->

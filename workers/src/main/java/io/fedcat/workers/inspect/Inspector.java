@@ -39,6 +39,7 @@ public final class Inspector extends Worker {
     private final Map<String, Backlog> unpublished = new HashMap<>();
     private final Map<String, Backlog> unmoved = new HashMap<>();
     private final Map<String, Counted> snapshots = new HashMap<>();
+    private final Map<String, DeadCount> dead = new HashMap<>();
 
     private volatile List<SourceHealth> findings = List.of();
 
@@ -85,7 +86,7 @@ public final class Inspector extends Worker {
                                                     .count(snapshot)))
                     .rows;
         }
-        return new SourceHealth(source.name(), source.kind(), rows, 0, 0, 0);
+        return new SourceHealth(source.name(), source.kind(), live(table, source, rows), 0, 0, 0);
     }
 
     private SourceHealth inspectLanes(Table table, Source source) {
@@ -101,10 +102,15 @@ public final class Inspector extends Worker {
         return new SourceHealth(
                 source.name(),
                 source.kind(),
-                rows,
+                live(table, source, rows),
                 Backlog.distance(bounds.end(), written),
                 lagMs(unpublished, source, bounds.end(), written),
                 overdueMs);
+    }
+
+    private long live(Table table, Source source, long stored) {
+        DeadCount count = dead.computeIfAbsent(source.name(), name -> new DeadCount());
+        return Math.max(0, stored - count.of(context.stores(), table, source));
     }
 
     /** For each lane, the position below which rows have outstayed the policy's age by a whole interval. */
@@ -124,7 +130,7 @@ public final class Inspector extends Worker {
                 .lagMs(reached, goal, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     }
 
-    private static Stream<LaneRange> ranges(Source source) {
+    static Stream<LaneRange> ranges(Source source) {
         return IntStream.range(0, source.lanes().count()).mapToObj(lane -> LaneRange.shownBy(source, lane));
     }
 }

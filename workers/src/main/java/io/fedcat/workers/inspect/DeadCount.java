@@ -1,0 +1,84 @@
+package io.fedcat.workers.inspect;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.turn.Activity;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** How many dead rows one source still holds. A count that takes long is repeated seldom. */
+final class DeadCount {
+    private static final int RESTS_PER_COUNT = 50;
+    private static final Duration FREE = Duration.ofMillis(20);
+
+    private List<Object> counted = List.of();
+    private long rows;
+    private long dueAtNanos = System.nanoTime();
+
+    long of(Stores stores, Table table, Source source) {
+        if (table.edits().deadOrigins() == 0 && !source.hasOwnersDeletes()) {
+            return 0;
+        }
+        List<Object> state = List.of(source.bounds(), table.edits().dead());
+        if (!state.equals(counted) && System.nanoTime() - dueAtNanos >= 0) {
+            long beganNanos = System.nanoTime();
+            rows = count(stores, table, source);
+            counted = state;
+            dueAtNanos = beganNanos + RESTS_PER_COUNT * (System.nanoTime() - beganNanos - FREE.toNanos());
+        }
+        return rows;
+    }
+
+    private static long count(Stores stores, Table table, Source source) {
+        DeadSet dead = stores.deadRows().of(table);
+        Projection none = Projection.of(table, source, List.of());
+        return switch (source.kind()) {
+            case LOG ->
+                ranges(source)
+                        .mapToLong(range -> dead.countIn(source.name(), range))
+                        .sum();
+            case ROWS ->
+                ranges(source)
+                        .mapToLong(
+                                range -> deadAmong(stores.lanes(table, source).batches(range, none), dead))
+                        .sum();
+            case FILES -> {
+                try (Stream<DataFile> files =
+                        stores.files(table, source).plan(source.files(), none, none, any -> true)) {
+                    yield files.mapToLong(file -> {
+                                Activity.ofThisThread().step();
+                                return stores.deadRows()
+                                        .mask(table, source, file)
+                                        .getLongCardinality();
+                            })
+                            .sum();
+                }
+            }
+        };
+    }
+
+    private static long deadAmong(BatchReader stored, DeadSet dead) {
+        long found = 0;
+        try (stored) {
+            for (Batch batch = stored.next(); batch != null; batch = stored.next()) {
+                for (int row = 0; row < batch.size(); row++) {
+                    found += dead.contains(batch.origin(row)) ? 1 : 0;
+                }
+                Activity.ofThisThread().step();
+            }
+        }
+        return found;
+    }
+
+    private static Stream<LaneRange> ranges(Source source) {
+        return Inspector.ranges(source).filter(range -> range.length() > 0);
+    }
+}
