@@ -1,6 +1,6 @@
 # The command up prints URLs that no client can use
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: leads/66.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: leads/66.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** A new client waits until most of its answering URLs name one catalog, and counts outsiders, which name none. LocalCluster.catalogUrl lists every node, also for the services of 'up'.
 
-**The fix.** None has been tried.
+**The fix.** The list that is printed, and given to the services, leaves outsiders out. A client still waits for them, since they may be its own voters.
 
-**The test.** `harness/known-issues/leads/66-up-prints-urls-that-no-client-can-use.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `LocalClusterIT.theUrlsForClientsLeaveOutsidersOut`.
+
+**The cost.** None.

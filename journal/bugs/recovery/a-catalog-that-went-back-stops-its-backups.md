@@ -1,6 +1,6 @@
 # A catalog that went back stops its backups
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/69.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/69.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** AutomaticBackups.backUpIfDue waits until the catalog's clock has passed that in the newest file's name, and BackupDirectory orders and deletes by that clock. Neither notices a backup of its own cluster that is ahead of the catalog, which proves that it went back.
 
-**The fix.** None has been tried.
+**The fix.** A backup that is ahead of the confirmed catalog gets the ending `.forgotten`, and is kept. Backups go on. While such a file is there, `fedcat_backups_failing` is 1, and a restore must name its file.
 
-**The test.** `harness/known-issues/recovery/69-a-catalog-that-went-back-stops-its-backups.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `WholeBackupsIT.aBackupThatIsAheadOfTheCatalogIsKeptAndReportedAndStopsNoOther`.
+
+**The cost.** The directory is listed three times for each look.

@@ -1,6 +1,6 @@
 # An earlier release's check passes over a notice
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: core/60.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: core/60.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** That release knows no notices, and the catalog gives it the list of restores and takes its LiftQuarantine whatever level it supports.
 
-**The fix.** None has been tried.
+**The fix.** The list of restores, with which every check and export begins, needs a client of the catalog's level. A restored table's retention, which was all that the discard needed, needs level 12.
 
-**The test.** `harness/known-issues/core/60-an-earlier-check-passes-over-a-notice.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `WholeBackupsIT.anEarlierClientCanNeitherCheckNorDiscardARestoredTable`.
+
+**The cost.** Collectors of 3e28f9b0 are refused restored tables.

@@ -1,6 +1,6 @@
 # An earlier release's discard gives rows up uncounted
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: core/61.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: core/61.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,10 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** The count is made only by the present command. The catalog gives an earlier client a restored table's retention, which is all that its discard needs.
 
-**The fix.** None has been tried.
+**The fix.** The list of restores, with which every check and export begins, needs a client of the catalog's level. A restored table's retention, which was all that the discard needed, needs level 12.
 
-**The test.** `harness/known-issues/core/61-an-earlier-discard-gives-rows-up-uncounted.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `WholeBackupsIT.anEarlierClientCanNeitherCheckNorDiscardARestoredTable`.
+
+**The cost.** Collectors of 3e28f9b0 are refused restored tables.
+
+**What is left.** By reading, the discard of 3e28f9b0 can still give up what a salvage kept of a table that was never restored or edited.

@@ -1,6 +1,6 @@
 # Backups go into an empty mount point
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/63.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/63.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** BackupDirectory.draft creates a missing directory, and AutomaticBackups does not notice that the backup which it recorded has vanished. Stores have a marker against this, and backup_dir has none.
 
-**The fix.** None has been tried.
+**The fix.** A voter notes on its own disk that it has seen its cluster's backups in the directory. If they are gone, it writes none and reports a failure, until they return, the note is deleted or the backup is released.
 
-**The test.** `harness/known-issues/leads/63-backups-go-into-an-empty-mount-point.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `WholeBackupsIT.noBackupGoesIntoAnEmptyMountPoint`.
+
+**The cost.** Whoever empties the directory must delete the note. A voter with an empty disk has none, and takes the directory as it finds it.
