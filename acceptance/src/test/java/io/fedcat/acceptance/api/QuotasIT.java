@@ -67,6 +67,25 @@ class QuotasIT {
     }
 
     @Test
+    void strangersWhoFillANodeMakeRoomForAPrincipal() throws IOException {
+        LocalCluster cluster =
+                testbed.cluster(builder -> builder.nodes(1).secured(settings -> settings.withLimits(30, 3, 5)));
+        LocalNode node = cluster.node(0);
+        String key = keyOf(cluster, "ana", Privilege.READ);
+        RawStream earlier = testbed.closing(RawStream.open(node, key));
+
+        for (int i = 0; i < 40; i++) {
+            Socket stranger = testbed.closing(RawStream.connect(node));
+            stranger.getOutputStream().write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+            assertThat(stranger.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+        }
+
+        assertThat(statusesOfWrites(testbed.closing(RawStream.open(node, key)), 1))
+                .containsOnly(409);
+        assertThat(statusesOfWrites(earlier, 1)).containsOnly(409);
+    }
+
+    @Test
     void requestsThatAreNeverFinishedOrNeverReadDoNotFillANode() throws IOException {
         // A request about a pin has a smaller limit than a commit, so the node refuses this size as too large.
         assertNodeIsNotFilled(Privilege.READ, "/v1/pins", new byte[0], 413);

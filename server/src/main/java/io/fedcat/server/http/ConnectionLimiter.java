@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.fedcat.model.access.Strangers;
+import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.server.admission.QueueLimit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +42,13 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     /** So few, since a client that waits 100 ms connects to a second node as well. */
     private static final int MAX_NEWCOMERS_ONCE_LASTING = 32;
 
+    /** A displaced stranger keeps its file until its event loop closes it, so displacing begins this part below the limit on files. */
+    private static final int CLOSING_PART = 16;
+
     private final long mostConnections;
+
+    /** Beyond so many, a new connection needs a stranger's place. */
+    private final long places;
 
     /**
      * Connections that were let in, and that no event loop has got to yet. A client has one cut under way, so those that are
@@ -56,15 +64,18 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private final AtomicBoolean onListener = new AtomicBoolean();
     private long warnAtNanos = System.nanoTime();
 
-    ConnectionLimiter(int loops, boolean secured, ConnectionMemory memory) {
+    ConnectionLimiter(int loops, @Nullable SecurityConfig security, ConnectionMemory memory) {
         this.memory = memory;
         this.limit = new QueueLimit(
                 (long) loops * MAX_NEWCOMERS_AT_FIRST, (long) loops * MAX_NEWCOMERS_ONCE_LASTING, System.nanoTime());
-        this.secured = secured;
+        this.secured = security != null;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
         mostConnections = Math.max(files / 4, files - files / KEPT_PART - KEPT_FILES);
+        places = security == null
+                ? mostConnections
+                : Math.min(security.connections(), mostConnections - mostConnections / CLOSING_PART);
     }
 
     /** Vert.x shows its listener only as the parent of a connection. So the first few come in unseen, and count late. */
@@ -75,7 +86,11 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         }
         if (!channel.hasAttr(COUNTED)) {
             count(channel);
-            memory.add(channel);
+            if (memory.makeRoom(places)) {
+                memory.add(channel);
+            } else {
+                PipeliningLimiter.abort(channel);
+            }
         }
     }
 
@@ -91,9 +106,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             (secured ? RejectHandler.BEFORE_HANDSHAKE : RejectHandler.withHint(limit.retryAfterMs()))
                     .give(channel, listener.channel().eventLoop());
             noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
-        } else if (!memory.makeRoom()) {
+        } else if (!memory.makeRoom(places)) {
             channel.unsafe().closeForcibly();
-            noteTurnedAway("too many are connected for this heap. Raise it, or add read replicas.");
+            noteTurnedAway(
+                    "too many are connected for this heap, or for security.connections. Raise that, or add read replicas.");
         } else {
             letIn(listener, channel);
         }

@@ -40,11 +40,15 @@ final class ConnectionMemory {
         this.secured = secured;
     }
 
-    /** Returns whether there is room for one more connection, after closing a stranger's if that is needed. */
-    boolean makeRoom() {
+    /**
+     * Returns whether there is room for one more connection, after closing a stranger's if that is needed.
+     *
+     * @param most how many the node's other limits allow
+     */
+    boolean makeRoom(long most) {
         Channel displaced;
         synchronized (this) {
-            if (strangers.size() + owners.size() < capacity) {
+            if (strangers.size() + owners.size() < Math.min(capacity, most)) {
                 return true;
             }
             if (!secured || strangers.isEmpty()) {

@@ -32,7 +32,7 @@ public final class HttpApi {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         ConnectionMemory connectionMemory =
                 new ConnectionMemory(Runtime.getRuntime().maxMemory(), security != null);
-        ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, security != null, connectionMemory);
+        ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, config.security(), connectionMemory);
         Metrics metrics = new Metrics(services, security, connectionLimiter);
         Drain drain = new Drain();
         ApiLoop.Shared shared = new ApiLoop.Shared(

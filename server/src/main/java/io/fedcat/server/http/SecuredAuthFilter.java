@@ -109,17 +109,12 @@ final class SecuredAuthFilter implements AuthFilter {
             }
         };
         ScheduledFuture<?> deadline = channel.eventLoop().schedule(closeIfStranger, STRANGERS_STAY_S, SECONDS);
-        boolean hasRoom = security.quotas().opened();
         channel.closeFuture().addListener(closed -> {
             deadline.cancel(false);
-            security.quotas().closed();
             if (guest.counted != null) {
                 security.quotas().left(guest.counted);
             }
         });
-        if (!hasRoom) {
-            channel.close();
-        }
     }
 
     @Override

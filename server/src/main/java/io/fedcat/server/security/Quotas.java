@@ -21,7 +21,6 @@ public final class Quotas {
     private static final int BYTES_PER_PIN_REQUEST = 256;
 
     private final SecurityConfig limits;
-    private final AtomicInteger connections = new AtomicInteger();
     private final Map<String, Integer> connectionsOf = new ConcurrentHashMap<>();
     private volatile Second second = new Second();
 
@@ -33,15 +32,6 @@ public final class Quotas {
 
     public Quotas(SecurityConfig limits) {
         this.limits = limits;
-    }
-
-    /** Counts a connection, until {@link #closed}, and tells whether it may stay. */
-    public boolean opened() {
-        return connections.incrementAndGet() <= limits.connections();
-    }
-
-    public void closed() {
-        connections.decrementAndGet();
     }
 
     /** Counts a connection as this principal's, until {@link #left}. The operator can always get in to help. */
