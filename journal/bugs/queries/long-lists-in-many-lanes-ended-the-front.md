@@ -1,14 +1,16 @@
 # Long lists in many lanes ended the front
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: rows/48.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: rows/48.
 
-Found by an independent test of the catalog and its workers, at 30b91500.
+Found by an independent test of rows.
 
-**How it shows.** 16 partitions each have one legal record with a list of 850,000 points; a front of 2 GiB dies of OutOfMemoryError at the first request.
+**How it showed.** Each of 16 partitions had one record with a list of 850,000 points, which is within the limit on a row. A front of 2 GiB ran out of heap at the first request.
 
-**Cause.** `CachedRows.addQuickly` decodes 16 ranges at once with no share of memory, `NestedValues` makes a map of each struct, and `RowLength` counts only characters. This was
-read from the code.
+**Cause.** Decoding makes a map of each struct, so it takes many times a record's length. The front read 16 ranges at once, and nothing bounded how many such records a process decodes together.
 
-**Fix.** None was tried. Charge a nested value by its entries before decoding it, against one budget of the process.
+**Fix.** The readers of both kinds of log take a `DecodingTurn` for each record of 64 KiB or more. Together those records may have a 256th of the heap, and a longer one is decoded alone.
+A turn covers no call to a server, so a table whose store is down holds up no other. Fewer ranges at once would have slowed every table, and left queries and movers as they were.
 
-**Test.** `harness/known-issues/rows/48-long-lists-in-many-lanes-end-the-front.py`.
+**Test.** `LongRecordsTest.readersOfLongListsDoNotFillTheHeapTogether`.
+
+**Cost.** Fewer long records are decoded side by side: 8 MiB of them with a heap of 2 GiB. Not measured. Each reader still keeps the batch that it has decoded.

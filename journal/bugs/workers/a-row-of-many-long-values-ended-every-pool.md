@@ -21,5 +21,8 @@ and the collector take for a record that was never a row. Its lane stops, a salv
 **Cost.** Such rows are refused, with `too_large`. One that is there already needs a heap of 64 bytes for each character, also where a smaller one was enough.
 If an operator discards one, a collector with too small a heap keeps the log from there on, until that is discarded too.
 
-**What is left.** A reader still holds a log's record once as bytes, and a row store's row once as values, before it can count them. So a row of nearly the heap's size still ends it.
-That is the known issue N238. Removing it needs a reader that streams a single record, which was not tried.
+**A local log's record** was held whole before it was counted, also by a reader that only passed it. Since 2027-01-09 a reader looks at its length first. One of over a quarter of the heap
+is too long for that process, whichever columns are asked for, and is skipped without being read. The test is `LongRecordsTest.aRecordThatIsLongerThanTheHeapFailsOnlyAtItsPosition`.
+
+**What is left.** A reader still holds a row store's row once as values before it can count them, so such a row of nearly the heap's size still ends it. And every reader takes a row of
+20 million characters, for which a heap of a few hundred MiB may be too small. That is the known issue N238.

@@ -7,6 +7,7 @@ import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.DecodingTurn;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import java.nio.ByteBuffer;
@@ -82,24 +83,26 @@ final class RecordDecoder {
         int skipped = inHeader == null && name != null ? name.length() : 0;
         @Nullable Object[] outside = envelopes == null ? null : envelopes.valuesOf(record);
         WriterSchema schema = name == null ? null : schemaOf(name, lane, position);
-        if (schema instanceof WriterSchema.Protobuf written) {
-            ByteBuffer indexes = inHeader == null
-                    ? null
-                    : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
-                            .position(inHeader.length());
-            new ProtobufRecords(columns)
-                    .decode(
-                            lane,
-                            position,
-                            written.file(),
-                            indexes,
-                            ByteBuffer.wrap(bytes, start + skipped, length - skipped),
-                            outside,
-                            batch);
-        } else if (schema instanceof WriterSchema.Avro written) {
-            avro.decode(lane, position, written.schema(), bytes, start + skipped, length - skipped, outside, batch);
-        } else {
-            json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
+        try (DecodingTurn ignored = DecodingTurn.await(length)) {
+            if (schema instanceof WriterSchema.Protobuf written) {
+                ByteBuffer indexes = inHeader == null
+                        ? null
+                        : ByteBuffer.wrap(requireNonNull(record.header(schemaHeader)))
+                                .position(inHeader.length());
+                new ProtobufRecords(columns)
+                        .decode(
+                                lane,
+                                position,
+                                written.file(),
+                                indexes,
+                                ByteBuffer.wrap(bytes, start + skipped, length - skipped),
+                                outside,
+                                batch);
+            } else if (schema instanceof WriterSchema.Avro written) {
+                avro.decode(lane, position, written.schema(), bytes, start + skipped, length - skipped, outside, batch);
+            } else {
+                json.decode(lane, position, bytes, start + skipped, length - skipped, outside, batch);
+            }
         }
     }
 

@@ -106,6 +106,15 @@ record Frame(long offset, Kind kind, long first, int count, long timeMs, int pay
         return isWritable ? frame : null;
     }
 
+    /** The first index from {@code from} on at which a header may begin, or else the buffer's limit. */
+    static int nextCandidate(ByteBuffer bytes, int from) {
+        int index = from;
+        while (index < bytes.limit() && bytes.get(index) != (byte) (MAGIC >> 24)) {
+            index += index + Long.BYTES <= bytes.limit() && bytes.getLong(index) == 0 ? Long.BYTES : 1;
+        }
+        return index;
+    }
+
     static int checksum(ByteBuffer payload) {
         CRC32C crc = new CRC32C();
         crc.update(payload.duplicate());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,12 @@ final class FrameScanner {
     /** A frame may be far larger than its reader's part of the heap, so its payload is read in pieces. */
     static final int PIECE_BYTES = 256 << 10;
 
+    /** That of a piece of a hole, which no text has. */
+    private static final int BLANK_CHECKSUM = Frame.checksum(ByteBuffer.allocate(PIECE_BYTES));
+
     private final FileChannel file;
     private final long limit;
+    private final ScanBudget budget;
     private long offset;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowOffset;
@@ -25,7 +30,8 @@ final class FrameScanner {
     /** Of each piece of the last frame, as it was when the whole was checked. Empty if it has only one. */
     private final List<Integer> pieceChecksums = new ArrayList<>();
 
-    FrameScanner(FileChannel file, long offset, long limit) {
+    FrameScanner(FileChannel file, long offset, long limit, ScanBudget budget) {
+        this.budget = budget;
         this.file = file;
         this.offset = offset;
         this.limit = limit;
@@ -33,13 +39,17 @@ final class FrameScanner {
 
     @Nullable
     Frame next() throws IOException {
-        for (; offset + Frame.HEADER_BYTES <= limit; offset++) {
+        while (offset + Frame.HEADER_BYTES <= limit) {
             int index = load(offset, Frame.HEADER_BYTES);
             Frame frame = Frame.decode(window, index, offset);
             if (frame != null && frame.nextOffset() <= limit && isSound(frame)) {
                 offset = frame.nextOffset();
                 return frame;
             }
+            // Checking a payload has moved the window.
+            int skipped = frame == null ? Frame.nextCandidate(window, index + 1) - index : 1;
+            budget.spend(skipped);
+            offset += skipped;
         }
         return null;
     }
@@ -61,17 +71,20 @@ final class FrameScanner {
             if (frame.payloadBytes() > PIECE_BYTES) {
                 pieceChecksums.add(Frame.checksum(piece));
             }
+            budget.spend(piece.remaining());
             whole.update(piece);
         }
-        return (int) whole.getValue() == frame.payloadChecksum();
+        if ((int) whole.getValue() != frame.payloadChecksum()) {
+            return false;
+        }
+        long blank = (long) PIECE_BYTES * Collections.frequency(pieceChecksums, BLANK_CHECKSUM);
+        budget.earn(Math.max(0, frame.nextOffset() - frame.offset() - blank));
+        return true;
     }
 
     private ByteBuffer uncheckedPiece(Frame frame, int number) throws IOException {
         int start = number * PIECE_BYTES;
         int length = Math.min(PIECE_BYTES, frame.payloadBytes() - start);
-        if (length <= 0) {
-            throw new EOFException("a frame has fewer records than it says");
-        }
         int index = load(frame.offset() + Frame.HEADER_BYTES + start, length);
         return window.slice(index, length);
     }

@@ -118,7 +118,7 @@ final class Lane {
             return null;
         }
         try (FileChannel file = segment.getValue().open()) {
-            FrameScanner frames = segment.getValue().scanFrom(file, position);
+            FrameScanner frames = segment.getValue().scanFrom(file, position, new ScanBudget());
             for (Frame frame = frames.next(); frame != null && frame.first() <= position; frame = frames.next()) {
                 if (frame.end() > position) {
                     return frame;
@@ -132,11 +132,12 @@ final class Lane {
 
     long positionAt(long from, long to, long timeMs, long latestMs) throws IOException {
         long position = from;
+        ScanBudget budget = new ScanBudget();
         while (position < to) {
             Segment segment = segmentOf(position);
             long found;
             try (FileChannel file = segment.open()) {
-                found = segment.positionAt(file, position, timeMs, latestMs);
+                found = segment.positionAt(file, position, timeMs, latestMs, budget);
             }
             if (found <= position) {
                 break;

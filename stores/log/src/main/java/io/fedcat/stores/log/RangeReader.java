@@ -5,9 +5,11 @@ import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.DecodingTurn;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
@@ -15,18 +17,22 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range a frame at a time. This log has no gaps, so every position must be found. */
 final class RangeReader implements BatchReader.Filler {
+    /** No longer record is held, even to read a few of its fields. */
+    private static final long MAX_RECORD_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    private final String source;
     private final Lane lane;
     private final LaneRange range;
     private final JsonRecords format;
     private final Undecodable undecodable;
 
     private final Runnable requireSameLog;
+    private final ScanBudget budget = new ScanBudget();
     private long position;
     private @Nullable FileChannel file;
     private @Nullable FrameScanner frames;
@@ -37,6 +43,7 @@ final class RangeReader implements BatchReader.Filler {
     /** @param requireSameLog is run once a file is open, so that the file is known to be of the log that was published */
     RangeReader(Lane lane, LaneRange range, Projection columns, Runnable requireSameLog) {
         this.requireSameLog = requireSameLog;
+        this.source = columns.source();
         this.lane = lane;
         this.range = range;
         this.format = columns.json();
@@ -53,13 +60,13 @@ final class RangeReader implements BatchReader.Filler {
             if (records == null || position >= records.end()) {
                 records = advance();
             }
-            ByteBuffer record = records.peek();
+            FrameRecords present = records;
             // Decoded before moving on, so that a record that does not fit cannot be skipped by asking again.
             try {
                 undecodable.admit(range.lane(), position);
-                format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
+                decode(present, batch);
             } catch (MisfitException e) {
-                if (!undecodable.passesOver(range.lane(), position, e, () -> copyOf(record))) {
+                if (!undecodable.passesOver(range.lane(), position, e, () -> copyOf(present))) {
                     throw e;
                 }
             }
@@ -73,12 +80,34 @@ final class RangeReader implements BatchReader.Filler {
         }
     }
 
-    private static RawRecord copyOf(ByteBuffer record) {
-        return new RawRecord(
-                null,
-                Arrays.copyOfRange(record.array(), record.arrayOffset(), record.arrayOffset() + record.remaining()),
-                List.of(),
-                -1);
+    private void decode(FrameRecords present, Batch.Builder batch) throws IOException {
+        try (DecodingTurn ignored = DecodingTurn.await(present.length())) {
+            ByteBuffer record = bytesOf(present);
+            format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
+        }
+    }
+
+    private ByteBuffer bytesOf(FrameRecords present) throws IOException {
+        if (present.length() > MAX_RECORD_BYTES) {
+            throw new RowTooLongException(
+                    source,
+                    range.lane(),
+                    position,
+                    "expected a record of at most %d bytes, which is a quarter of the heap (-Xmx); found %d"
+                            .formatted(MAX_RECORD_BYTES, present.length()));
+        }
+        return present.peek();
+    }
+
+    private RawRecord copyOf(FrameRecords present) {
+        try {
+            ByteBuffer record = bytesOf(present);
+            byte[] copy = new byte[record.remaining()];
+            record.get(copy);
+            return new RawRecord(null, copy, List.of(), -1);
+        } catch (IOException e) {
+            throw new StoreException("could not read " + lane, e);
+        }
     }
 
     private FrameRecords advance() throws IOException {
@@ -88,7 +117,7 @@ final class RangeReader implements BatchReader.Filler {
             Segment segment = lane.segmentOf(position);
             file = segment.open();
             requireSameLog.run();
-            frames = segment.scanFrom(file, position);
+            frames = segment.scanFrom(file, position, budget);
             found = findFrame(frames);
         }
         if (found == null) {
@@ -102,7 +131,6 @@ final class RangeReader implements BatchReader.Filler {
             if (frame.end() > position) {
                 FrameRecords found = new FrameRecords(scanner, frame);
                 for (long skipped = frame.first(); skipped < position; skipped++) {
-                    found.peek();
                     found.skip();
                 }
                 return found;

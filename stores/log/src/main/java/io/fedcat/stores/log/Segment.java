@@ -64,8 +64,13 @@ final class Segment {
     }
 
     /** Reads what has been appended since the last time. */
-    synchronized Tail catchUp(FileChannel file) throws IOException {
+    Tail catchUp(FileChannel file) throws IOException {
+        return catchUp(file, new ScanBudget());
+    }
+
+    private synchronized Tail catchUp(FileChannel file, ScanBudget budget) throws IOException {
         long size = file.size();
+        ScanBudget.requireOrdinarySize(size);
         if (size < tail.size()) {
             // Somebody has put an older copy in its place.
             index.clear();
@@ -73,7 +78,7 @@ final class Segment {
         }
         if (size > tail.size()) {
             Tail found = tail;
-            FrameScanner frames = new FrameScanner(file, tail.scanned(), size);
+            FrameScanner frames = new FrameScanner(file, tail.scanned(), size, budget);
             for (Frame frame = frames.next(); frame != null; frame = frames.next()) {
                 if (index.isEmpty()
                         || frame.offset() >= index.lastEntry().getValue().offset() + INDEX_GAP_BYTES) {
@@ -109,17 +114,18 @@ final class Segment {
     }
 
     /** Scans from a frame at or before the one that holds {@code position}. */
-    synchronized FrameScanner scanFrom(FileChannel file, long position) throws IOException {
+    synchronized FrameScanner scanFrom(FileChannel file, long position, ScanBudget budget) throws IOException {
         if (position > tail.end()) {
-            catchUp(file);
+            catchUp(file, budget);
         }
         Map.Entry<Long, Frame> before = index.floorEntry(position);
-        return new FrameScanner(file, before == null ? 0 : before.getValue().offset(), file.size());
+        return new FrameScanner(file, before == null ? 0 : before.getValue().offset(), file.size(), budget);
     }
 
     /** The position of the first frame from {@code from} on whose time is from {@code timeMs} to {@code latestMs}, or else the end. */
-    synchronized long positionAt(FileChannel file, long from, long timeMs, long latestMs) throws IOException {
-        long end = catchUp(file).end();
+    synchronized long positionAt(FileChannel file, long from, long timeMs, long latestMs, ScanBudget budget)
+            throws IOException {
+        long end = catchUp(file, budget).end();
         long older = from;
         for (Frame frame : index.tailMap(from).values()) {
             if (frame.timeMs() >= timeMs) {
@@ -127,7 +133,7 @@ final class Segment {
             }
             older = frame.first();
         }
-        FrameScanner frames = scanFrom(file, older);
+        FrameScanner frames = scanFrom(file, older, budget);
         for (Frame frame = frames.next(); frame != null; frame = frames.next()) {
             if (frame.end() > from && frame.timeMs() >= timeMs && frame.timeMs() <= latestMs) {
                 return frame.first();

@@ -86,6 +86,42 @@ class DamagedLogTest {
     }
 
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSegmentThatWasLengthenedIsRefusedUntilItIsCutBack() throws IOException {
+        long size = Files.size(segment);
+        setLength(1L << 40);
+
+        assertThatThrownBy(() -> open().append(0, ids(2, 3)))
+                .isNotInstanceOf(MissingDataException.class)
+                .hasStackTraceContaining("expected a segment of at most");
+
+        setLength(size);
+        assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
+        assertThat(read(0, 3)).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void falseHeadersThatOverlapAreNotAllChecked() throws IOException {
+        int payloadBytes = 16 << 20;
+        for (int header = 0; header < 1000; header++) {
+            long offset = Files.size(segment);
+            appendWithSoundChecksum(
+                    Frame.encode(offset, Frame.Kind.SYNCED, 2, List.of()).putInt(28, payloadBytes), offset);
+        }
+        setLength(Files.size(segment) + payloadBytes);
+
+        assertThatThrownBy(() -> open().append(0, ids(2, 3)))
+                .hasStackTraceContaining("expected frames in the segments");
+    }
+
+    private void setLength(long bytes) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.setLength(bytes);
+        }
+    }
+
+    @Test
     void notesThatAreTooLargeTogetherAreRefused() throws IOException {
         Path board = Files.createDirectories(directory.resolve("board"));
         for (int note = 0; note < 33; note++) {
@@ -106,7 +142,7 @@ class DamagedLogTest {
         assertThat(read(end - 2, end)).containsExactly(end - 2L, end - 1L);
 
         try (FileChannel file = FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            FrameScanner scanner = new FrameScanner(file, 0, file.size());
+            FrameScanner scanner = new FrameScanner(file, 0, file.size(), new ScanBudget());
             Frame frame = Objects.requireNonNull(scanner.next());
             while (frame.end() < end) {
                 frame = Objects.requireNonNull(scanner.next());
