@@ -1,6 +1,6 @@
 # A login or a compressed batch could fill the heap
 
-Date: 2027-01-07. Area: stores. Status: open. Ids: E47.
+Date: 2027-01-07. Area: stores. Status: fixed. Ids: E47.
 
 Bug E47, what was left after [replies were limited](a-garbled-reply-from-a-broker-could-end-a-pool.md). Found by reading that fix, and then shown by tests.
 
@@ -20,6 +20,9 @@ A batch in a format from before Kafka 0.11 was expanded whole in order to be mea
 `BatchSize` now walks the records of every format without building them, and counts the headers beyond a record's first 64. The tests are `ClientStartTest` and `ExpansionLimitTest`.
 Uncompressed batches are now checksummed and walked once more too; not measured.
 
-**Still open.** A hostile broker can send a reply that is within the limit, and that Kafka's generated decoders turn into far more: 40 MB of unknown fields end a pool with a heap of 256 MiB.
-By reading, the false length of a Snappy chunk does the like. No producer can cause either through a sound broker. A lower limit would refuse ordinary fetches, which are as long, and the decoders run inside the client's
-own poll and take no budget. A fix needs a second parser for each of Kafka's replies, or a process for each cluster of brokers, and neither was built. A pool opens only the brokers in its [list of locations](../../../docs/security.md#locations), if it has one.
+**A reply that decodes into far more** was the last gap, closed on 2027-01-09. 40 MB of unknown fields ended a pool with a heap of 256 MiB, and a Snappy chunk of any size was expanded whole. (We suspected false lengths too, but the library refuses those.)
+A lower limit would refuse ordinary fetches, which are as long. We had thought that a fix needs a second parser for each reply, or a process for each cluster of brokers.
+But Kafka's generated decoders read through an interface, so `ReplySize` runs them over a meter. `DecodingLimit` does that before the client sees a reply, and hangs up if it takes over
+an eighth of the heap, or 256 MiB. A login's own replies may have 128 KiB. `SnappyChunks` reads the lengths that a batch's chunks announce.
+The tests are `ReplyLimitTest.aClientHangsUpOnAShortReplyOfVeryManyObjects` and `ExpansionLimitTest.aLargeSnappyChunkIsNotExpanded`.
+A long reply is decoded twice, without its records, and a Snappy batch is copied once; not measured. The limits hold for each reply, so many connections can still add up.

@@ -54,6 +54,13 @@ final class BatchSize {
     }
 
     private void add(DefaultRecordBatch batch) throws IOException {
+        if (batch.compressionType() == CompressionType.SNAPPY) {
+            ByteBuffer stored = ByteBuffer.allocate(batch.sizeInBytes());
+            batch.writeTo(stored);
+            if (hasTooLargeAChunk(stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD))) {
+                return;
+            }
+        }
         try (Fields in = new Fields(batch.recordInputStream(buffers))) {
             for (int left = batch.countOrNull(); left > 0; left--) {
                 int length = in.count();
@@ -78,6 +85,9 @@ final class BatchSize {
         if (wrapper.hasNullValue() || wrapper.compressionType() == CompressionType.ZSTD) {
             throw new IOException("expected compressed records");
         }
+        if (wrapper.compressionType() == CompressionType.SNAPPY && hasTooLargeAChunk(wrapper.value())) {
+            return;
+        }
         Compression codec = Compression.of(wrapper.compressionType()).build();
         try (InputStream in = codec.wrapForInput(wrapper.value(), wrapper.magic(), buffers)) {
             byte[] offsetAndLength = new byte[Long.BYTES + Integer.BYTES];
@@ -91,6 +101,14 @@ final class BatchSize {
                 in.skipNBytes(length);
             }
         }
+    }
+
+    private boolean hasTooLargeAChunk(ByteBuffer snappy) {
+        long largest = SnappyChunks.largestIn(snappy);
+        if (largest > most) {
+            size = largest;
+        }
+        return largest > most;
     }
 
     /** The fields of records in the current format. */

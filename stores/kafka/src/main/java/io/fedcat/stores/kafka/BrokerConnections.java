@@ -87,7 +87,7 @@ final class BrokerConnections implements AutoCloseable {
     /** It drops a connection on which a reply announces more than the given size. */
     static NetworkClient newClient(AdminClientConfig config, Metrics metrics, int maxReplyBytes) {
         LogContext log = new LogContext();
-        return new NetworkClient(
+        NetworkClient client = new NetworkClient(
                 new Selector(
                         maxReplyBytes,
                         IDLE_MS,
@@ -121,6 +121,8 @@ final class BrokerConnections implements AutoCloseable {
                 MetadataRecoveryStrategy.NONE,
                 BootstrapConfiguration.DISABLED,
                 false);
+        DecodingLimit.imposeOn(client);
+        return client;
     }
 
     EpochEnd endOf(Leader leader, int epoch) {

@@ -6,6 +6,7 @@ import java.lang.reflect.Field;
 import java.util.ConcurrentModificationException;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.KafkaChannel;
@@ -41,7 +42,11 @@ record ReplyLimit(int bytes) {
         try {
             Object part = client;
             while (!(part instanceof Selector)) {
-                part = field(part, TOWARDS_SELECTOR).get(part);
+                Object owner = part;
+                part = field(owner, TOWARDS_SELECTOR).get(owner);
+                if (owner instanceof NetworkClient network) {
+                    DecodingLimit.imposeOn(network);
+                }
             }
             limit(part);
             Field builder = field(part, "channelBuilder");

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Node;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -56,11 +58,28 @@ class ReplyLimitTest {
         "admin,true", "producer,true", "consumer,true", "connections,true"
     })
     void aClientHangsUpOnAReplyThatIsTooLarge(String kind, boolean duringALogin) throws IOException {
+        assertHangsUp(kind, duringALogin, client -> answer(client, duringALogin));
+    }
+
+    /** A client that takes the reply goes on to its next request instead. */
+    @ParameterizedTest
+    @CsvSource({"admin,false", "producer,false", "consumer,false", "connections,false", "consumer,true"})
+    void aClientHangsUpOnAShortReplyOfVeryManyObjects(String kind, boolean duringALogin) throws IOException {
+        assertHangsUp(kind, duringALogin, this::answerWithUnknownFields);
+
+        assertThat(hungUp).isCompletedWithValue(true);
+    }
+
+    private interface Host {
+        void serve(Socket client);
+    }
+
+    private void assertHangsUp(String kind, boolean duringALogin, Host broker) throws IOException {
         try (ServerSocket host = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 Clients clients = new Clients(
                         Address.of(new Location("kafka://127.0.0.1:" + host.getLocalPort() + "/t"), TopicOptions.NAMES),
                         duringALogin ? SASL : Map.of())) {
-            new Thread(() -> accept(host, duringALogin)).start();
+            new Thread(() -> accept(host, broker)).start();
             TopicPartition partition = new TopicPartition("t", 0);
 
             switch (kind) {
@@ -105,11 +124,11 @@ class ReplyLimitTest {
         });
     }
 
-    private void accept(ServerSocket host, boolean logsIn) {
+    private void accept(ServerSocket host, Host broker) {
         try {
             while (true) {
                 Socket client = host.accept();
-                new Thread(() -> answer(client, logsIn)).start();
+                new Thread(() -> broker.serve(client)).start();
             }
         } catch (IOException closed) {
             // The test is over.
@@ -121,7 +140,7 @@ class ReplyLimitTest {
             DataInputStream in = new DataInputStream(client.getInputStream());
             DataOutputStream out = new DataOutputStream(client.getOutputStream());
             RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
-            tellVersions(request, out);
+            tellVersions(request, out, 0);
             in.readInt();
             clientIsMade.join();
             // A client's thread may have been in the middle of making its first connection when the limit was set.
@@ -133,11 +152,38 @@ class ReplyLimitTest {
         }
     }
 
-    private static void tellVersions(RequestHeader request, DataOutputStream out) throws IOException {
+    private void answerWithUnknownFields(Socket client) {
+        try (client) {
+            DataInputStream in = new DataInputStream(client.getInputStream());
+            RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+            boolean isProbe = !hadAConnection.getAndSet(true);
+            tellVersions(request, new DataOutputStream(client.getOutputStream()), isProbe ? 0 : 200);
+            boolean hasEnded = in.read() < 0;
+            if (!isProbe) {
+                hungUp.complete(hasEnded);
+            }
+        } catch (IOException gone) {
+            // The client connects again.
+        }
+    }
+
+    private static void tellVersions(RequestHeader request, DataOutputStream out, int paddedEntries)
+            throws IOException {
         ApiVersionsResponseData versions = new ApiVersionsResponseData();
         ApiKeys.clientApis().stream()
                 .filter(ApiKeys::hasValidVersion)
                 .forEach(key -> versions.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
+        // A login asks in the first version, which has no room for unknown fields.
+        boolean hasFields = request.apiVersion() >= 3;
+        List<RawTaggedField> fields = IntStream.range(0, hasFields ? 10_000 : 0)
+                .mapToObj(tag -> new RawTaggedField(tag, new byte[0]))
+                .toList();
+        for (int i = 0; i < paddedEntries * (hasFields ? 1 : 150); i++) {
+            ApiVersionsResponseData.ApiVersion entry =
+                    new ApiVersionsResponseData.ApiVersion().setApiKey((short) (1000 + i));
+            entry.unknownTaggedFields().addAll(fields);
+            versions.apiKeys().add(entry);
+        }
         ResponseHeader header = request.toResponseHeader();
         ByteBuffer reply =
                 RequestUtils.serialize(header.data(), header.headerVersion(), versions, request.apiVersion());
