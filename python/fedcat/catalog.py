@@ -11,6 +11,8 @@ from .errors import CatalogError, Unavailable
 HEADER = "Fedcat-Catalog"
 UNKNOWN = "?"
 OTHER_CATALOG = 421
+# With these a proxy, or a node that has not looked at its catalog, refuses a request. Others, such as 408 and 500, may follow one that was passed on.
+TURNED_AWAY = (400, 401, 403, 405, 407, 411, 413, 414, 415, 422, 431)
 # The newest format level whose tables this client reads correctly.
 LEVEL = {"Fedcat-Level": "14"}
 
@@ -21,11 +23,6 @@ LONGEST_POLL_PAUSE = 0.25
 
 # Gives the status, the tag and the body of an address's answer. The status is None if there was none.
 Ask = Callable[[str], tuple[int | None, str | None, dict]]
-
-
-def speaks_of_catalog(status: int) -> bool:
-    """The other statuses may come from a proxy, or from a node that has not looked at its catalog."""
-    return status < 400 or status in (404, 409, 410)
 
 
 def latest_restore(own: str, named: list[str | None]) -> str:

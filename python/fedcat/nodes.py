@@ -31,7 +31,7 @@ UNHINTED_PAUSE = 1.0
 NO_TIME_ALERT = "TLSV1_ALERT_INTERNAL_ERROR"
 NO_TIME_PAUSE = 0.5
 
-BROKEN_EXCHANGE = (OSError, http.client.HTTPException, json.JSONDecodeError, EOFError, zlib.error)
+BROKEN_EXCHANGE = (OSError, http.client.HTTPException, json.JSONDecodeError, UnicodeDecodeError, EOFError, zlib.error)
 
 
 @dataclass(frozen=True)
@@ -109,7 +109,7 @@ class Nodes:
                 if status == catalog.OTHER_CATALOG or tag not in (None, meant):
                     others.add(address)
                     answer = {"message": f"it serves another catalog than {meant}"}
-                elif tag is None and catalog.speaks_of_catalog(status):
+                elif tag is None and status <= 500 and status not in catalog.TURNED_AWAY:
                     answer = {"message": f"expected the header {catalog.HEADER}; found none with status {status}"}
                 elif status <= 500:
                     self._addresses = list(dict.fromkeys([address, *_listed_in(reply_headers), *self._given]))
