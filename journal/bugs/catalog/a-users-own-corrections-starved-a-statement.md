@@ -1,15 +1,13 @@
 # A user's own corrections starved a statement
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: rows/41.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: rows/41.
 
-Found by an independent test of the catalog and its workers, at 30b91500.
+**Found** by an independent test of rows. A DELETE failed with `range_corrected` beside the same user's `fedcat correct`.
 
-**How it shows.** A `fedcat correct` job and a `fedcat sql` DELETE of another row run as one user; the corrections never wait, and the DELETE fails with range_corrected after over
-a minute.
+**Cause.** A correction passes an edit claim of its own holder, and all of a user's commands had one name.
 
-**Cause.** `EditRules.requireTurn` lets a correction pass the edit claim if the holders' names are equal, and `CatalogCommand.user` gives every command of a user one name. This was
-read from the code.
+**Fix.** An editor holds the claim as `NAME, editing`. Only a corrector that takes it for its own corrections uses its plain name.
 
-**Fix.** None was tried. Give each run a holder's name of its own, as pools have, or let a correction name the edit token that it holds.
+**Test.** `StatementsIT.aCorrectionWaitsForAnEditorOfItsOwnName`.
 
-**Test.** `harness/known-issues/rows/41-a-users-own-corrections-starve-a-statement.py`.
+**Cost.** Those corrections wait, as other users' do.

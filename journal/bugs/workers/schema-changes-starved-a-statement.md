@@ -1,13 +1,12 @@
-# Schema changes starved a statement
+# Changes of schema starved a statement
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: rows/43.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: outside/07, rows/43.
 
-Found by an independent test of the catalog and its workers, at 30b91500.
+**Found** by independent tests of attached tables and of rows. A slow DELETE failed after a minute beside a follower of snapshots, or beside added columns.
 
-**How it shows.** A column is added every few seconds; a DELETE with a scan of 12 s runs again for a minute, holding the edit claim, and fails with schema_changed.
+**Cause.** Any new schema id made it run again, and no claim keeps those changes waiting.
 
-**Cause.** `Editor.commit` and `EditRules.apply` require the very schema that was read, and the edit claim keeps no schema change waiting. This was read from the code.
+**Fix.** `LaterSchema` carries its changes over if its rows read the same: columns were at most renamed or added, no added one is exposed in an own source, and the other fields are as they were. New rows get nulls for the later columns. Making changes of schema wait for the edit claim would need a new commit rule, and let a slow statement hold them up.
+A drop, a widening or a remap still makes it run again, so a minute of those can still fail it.
 
-**Fix.** None was tried. Keep the planned changes if they read the same under the new schema, as hand-offs do.
-
-**Test.** `harness/known-issues/rows/43-schema-changes-starve-a-statement.py`.
+**Test.** `StatementsIT.addedAndRenamedColumnsDoNotMakeAStatementRunAgain`. `anUpdateKeepsTheValuesThatALaterColumnShows` guards the other side.

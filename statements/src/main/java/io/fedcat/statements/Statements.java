@@ -7,6 +7,8 @@ import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Cut;
@@ -153,9 +155,18 @@ public final class Statements {
 
     private Result execute(Run run) {
         Kind kind = run.statement().kind();
-        Editor.Saved saved = new Editor(contexts.apply(run.statement().table()))
-                .apply(() -> kind == Kind.INSERT ? planInsert(run) : planChange(run));
-        return new Result(kind, Math.max(saved.killed(), saved.added()), saved.version());
+        Editor editor = new Editor(contexts.apply(run.statement().table()));
+        while (true) {
+            try {
+                Editor.Saved saved = editor.apply(() -> kind == Kind.INSERT ? planInsert(run) : planChange(run));
+                return new Result(kind, Math.max(saved.killed(), saved.added()), saved.version());
+            } catch (CatalogException e) {
+                // A claim that outlasts the editor's patience has a holder who is still at work.
+                if (e.code() != ErrorCode.CLAIM_HELD || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private Schema schemaOf(Statement statement) {
@@ -180,24 +191,28 @@ public final class Statements {
         }
     }
 
+    /** The query is written, checked and run under one cut, so no change of schema can come between those. */
     private RowChanges planChange(Run run) {
         Statement statement = run.statement();
         List<String> parameters = run.parameters().get(0);
-        while (true) {
-            Schema schema = schemaOf(statement);
+        // Which tables it names does not depend on their columns.
+        String draft = new ChangeQuery(statement, schemaOf(statement)).select(others -> List.of());
+        try (HeldCut held = cuts.take(engine.tablesOf(bound(draft, parameters)))) {
+            CutSource one = CutSource.of(held.cut());
+            Table table = held.cut().table(statement.table());
+            Schema schema = table.schema();
             requireTarget(run, schema);
             ChangeQuery query = new ChangeQuery(statement, schema);
-            String select = query.select(others -> namesOf(bound(others, parameters)));
-            engine.requireStatement(query.asStatement(), single(parameters), statement.table(), cuts);
-            try (QueryResult rows = engine.query(bound(select, parameters), cuts)) {
+            String select = query.select(others -> namesOf(bound(others, parameters), one));
+            engine.requireStatement(query.asStatement(), single(parameters), statement.table(), one);
+            try (QueryResult rows = engine.query(bound(select, parameters), one)) {
                 run.onQuery().accept(rows);
-                Cut cut = rows.cut().orElseThrow();
-                Table table = cut.table(statement.table());
-                // The query was written for columns that may have been replaced before it took its cut.
-                if (table.schema().columns().equals(schema.columns())) {
-                    NewValues values = new NewValues(schema, statement.filled(schema));
-                    return changed(statement, rows, values, new RowChanges.Builder(table, cut.version()));
-                }
+                NewValues values = new NewValues(schema, statement.filled(schema));
+                return changed(
+                        statement,
+                        rows,
+                        values,
+                        new RowChanges.Builder(table, held.cut().version()));
             }
         }
     }
@@ -211,7 +226,7 @@ public final class Statements {
         requireTarget(run, schema);
         InsertQuery query = InsertQuery.of(statement, schema);
         if (!query.isValues()) {
-            query = query.withNames(namesOf(bound(query.selectGiven(), parameters.get(0))), statement, schema);
+            query = query.withNames(namesOf(bound(query.selectGiven(), parameters.get(0)), cuts), statement, schema);
         }
         engine.requireStatement(
                 statement.textWith(SqlEngine.insertTarget(table.name()), statement.afterTable()),
@@ -235,15 +250,15 @@ public final class Statements {
         return changes.build();
     }
 
-    private List<String> namesOf(String select) {
-        return engine.describe(select, cuts).columns().stream()
+    private List<String> namesOf(String select, CutSource under) {
+        return engine.describe(select, under).columns().stream()
                 .map(QueryResult.ResultColumn::name)
                 .toList();
     }
 
     /** DuckDB names no column while it lacks a parameter's type, so each is taken to be null. */
     private List<String> namesWithoutParameters(String select) {
-        return namesOf(engine.withParameters(select, Collections.nCopies(Integer.MAX_VALUE, "NULL")));
+        return namesOf(engine.withParameters(select, Collections.nCopies(Integer.MAX_VALUE, "NULL")), cuts);
     }
 
     private String bound(String select, List<String> parameters) {

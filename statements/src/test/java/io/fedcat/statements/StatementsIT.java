@@ -9,8 +9,10 @@ import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
@@ -20,6 +22,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
@@ -39,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -270,6 +274,89 @@ class StatementsIT {
         move("log");
         purgeUntilComplete();
         assertEqual("the move");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM port.loads WHERE id % 100 = 7",
+                "UPDATE port.loads SET kg = 1.5 WHERE id % 100 = 7",
+                "INSERT INTO port.loads (id, kg, seen) VALUES (300, 1.5, '2026-01-02 03:04:05Z')"
+            })
+    void addedAndRenamedColumnsDoNotMakeAStatementRunAgain(String sql) throws SQLException {
+        AtomicInteger runs = new AtomicInteger();
+        statements.execute(sql, query -> {
+            assertThat(runs.incrementAndGet()).isOne();
+            alter(new SchemaEdit.Add("extra", ColumnType.parse("long")), new SchemaEdit.Rename("heat", "warmth"));
+        });
+
+        inModel(sql);
+        inModel("ALTER TABLE port.loads ADD extra bigint; ALTER TABLE port.loads RENAME heat TO warmth");
+        assertEqual(sql);
+    }
+
+    @Test
+    void anUpdateKeepsTheValuesThatALaterColumnShows() {
+        AtomicInteger runs = new AtomicInteger();
+        Table table = new TableClient(context()).table();
+        stores.log(table, table.source("log")).append(0, List.of("{\"id\": 999, \"old\": 5}".getBytes(UTF_8)));
+        ingest("log", 300);
+
+        statements.execute("UPDATE port.loads SET kg = 1 WHERE id = 999", query -> {
+            if (runs.getAndIncrement() == 0) {
+                alter(
+                        new SchemaEdit.Add("extra", ColumnType.parse("long")),
+                        new SchemaEdit.Remap("extra", "log", "old"));
+            }
+        });
+
+        assertThat(engine.query("SELECT extra FROM port.loads WHERE id = 999 AND kg = 1", CutSource.newest(client))
+                        .toList())
+                .containsExactly(List.of(5L));
+    }
+
+    @Test
+    void anUpdateSucceedsThoughAnotherColumnIsRenamedBeforeEachCut() {
+        AtomicInteger renames = new AtomicInteger();
+        alter(new SchemaEdit.Rename("heat", "heat0"));
+        CutSource changing = tables -> {
+            alter(new SchemaEdit.Rename("heat" + renames.get(), "heat" + renames.incrementAndGet()));
+            return CutSource.newest(client).take(tables);
+        };
+
+        assertThat(new Statements(changing, engine, table -> context())
+                        .execute("UPDATE port.loads SET kg = 1 WHERE id = 1")
+                        .rows())
+                .isOne();
+    }
+
+    @Test
+    void aStatementWaitsForAnEditorThatOutlastsItsPatience() {
+        Statements impatient = new Statements(client, engine, table -> context().withPatience(Duration.ofSeconds(2)));
+        EditTurn other = EditTurn.await(context(), new TableClient(context()).table());
+        AtomicInteger runs = new AtomicInteger();
+
+        Statements.Result result = impatient.execute("INSERT INTO port.loads (id) VALUES (300)", query -> {
+            if (runs.incrementAndGet() == 2) {
+                other.close();
+            }
+        });
+
+        assertThat(result.rows()).isOne();
+    }
+
+    @Test
+    void aCorrectionWaitsForAnEditorOfItsOwnName() {
+        Corrector namesake = new Corrector(context().withPatience(Duration.ofSeconds(2)), "rows");
+        try (EditTurn editing = EditTurn.await(context(), new TableClient(context()).table())) {
+            assertThatThrownBy(() -> namesake.apply(List.of(Correction.deletion(Map.of("id", 117L)))))
+                    .hasMessageContaining("token " + editing.token());
+        }
+    }
+
+    private void alter(SchemaEdit... edits) {
+        TableClient catalog = new TableClient(context());
+        catalog.save(List.of(new Alter(TABLE, catalog.table().schema().id(), List.of(edits))));
     }
 
     private void purgeUntilComplete() {

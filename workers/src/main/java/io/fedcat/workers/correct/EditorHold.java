@@ -1,7 +1,5 @@
 package io.fedcat.workers.correct;
 
-import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -31,7 +29,7 @@ final class EditorHold implements AutoCloseable {
         close();
         try {
             turn = table.editStore()
-                    .map(home -> Turn.await(context, home.name(), ClaimKind.EDIT, LaneSet.NONE))
+                    .map(home -> Turn.awaitToCorrect(context, home.name()))
                     .orElse(null);
         } catch (CatalogException e) {
             if (e.code() != ErrorCode.FORBIDDEN && e.code() != ErrorCode.LEVEL_TOO_LOW) {

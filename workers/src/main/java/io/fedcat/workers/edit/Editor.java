@@ -53,10 +53,12 @@ public final class Editor {
         // First, since the catalog does not remember the corrections from before it had this level.
         catalog.level().require(FormatLevel.LEVEL_12, "changing rows outside a row store");
         RowChanges changes = plan.get();
-        Patience patience = new Patience(context.patience());
+        Patience patience = null;
         while (!changes.isEmpty()) {
             KeyChanges keys = new KeyChanges(context.stores(), changes);
             try (EditTurn turn = EditTurn.await(context, changes.read())) {
+                // The wait for the first turn has had a patience of its own.
+                patience = patience == null ? new Patience(context.patience()) : patience;
                 while (!changes.isEmpty()) {
                     Optional<Problem> refusal = commit(turn, changes, keys, alongside);
                     if (refusal.isEmpty()) {
@@ -103,7 +105,7 @@ public final class Editor {
         StagedEdit staged = turn.begin();
         Table table = staged.table();
         Table read = changes.read();
-        if (table.schema().id() != read.schema().id() || table.restoredAt() != read.restoredAt()) {
+        if (!LaterSchema.keepsRows(read, table) || table.restoredAt() != read.restoredAt()) {
             return Optional.of(new Problem(
                     ErrorCode.SCHEMA_CHANGED,
                     "expected %s to keep its schema; found that it keeps changing".formatted(table.name())));
@@ -120,7 +122,10 @@ public final class Editor {
 
         List<Change> all = new ArrayList<>();
         all.add(staged.of(
-                killed, StagedEdit.readerOf(changes.added()), killed.isEmpty() ? 0 : changes.version(), keys.graves()));
+                killed,
+                LaterSchema.addedRows(changes, table),
+                killed.isEmpty() ? 0 : changes.version(),
+                keys.graves()));
         all.addAll(alongside.get());
         long rows = Math.max(killed.size(), changes.addedRows());
         String what = "an edit of " + rows + " rows";

@@ -65,7 +65,15 @@ public final class Turn implements AutoCloseable {
      * @throws CatalogException naming the holder, if patience runs out
      */
     public static Turn await(WorkerContext context, String source, ClaimKind kind, LaneSet lanes) {
-        return begin(context, acquireWithin(context.patience(), context, source, kind, lanes));
+        // The catalog lets a correction pass the edit claim of its own holder, and unrelated workers may share a name.
+        WorkerContext holder =
+                kind == ClaimKind.EDIT ? context.withName("%.1000s, editing".formatted(context.name())) : context;
+        return begin(context, acquireWithin(context.patience(), holder, source, kind, lanes));
+    }
+
+    /** As {@link #await} for the edit claim, but this worker's own corrections may pass it. */
+    public static Turn awaitToCorrect(WorkerContext context, String source) {
+        return begin(context, acquireWithin(context.patience(), context, source, ClaimKind.EDIT, LaneSet.NONE));
     }
 
     /**
