@@ -1,16 +1,11 @@
-# A bound date became a number or a time
+# JDBC binds a date as a number
 
 Date: 2027-01-09. Area: queries. Status: open. Ids: statements/51.
 
-Found by an independent test of the clients and connectors.
+**Found** by an independent test of statements. `setDate` of 2024-03-05 stored 19787 in a `long` column. Dates and times are confused alike.
 
-**How it showed.** With JDBC, setDate of 2024-03-05 stores 19787 in a long column and 00:00:19.787 in a time column, and setTime of 00:00:01 stores
-1972-09-27 in a date column. DuckDB refuses each of these casts. That breaks P138 (values that JDBC would alter unseen are refused).
+**Cause.** Arrow's driver 18.3.0 keeps a date or a time as a bare count, and puts it into the announced type.
 
-**Cause.** the driver keeps a date or a time as a bare count, and puts it into whatever type Parameters.announce has named. The server cannot see
-which setter was called.
+**Attempts.** Its recorded calls are the same for that date and for `setLong(19787)`. Announcing text or a decimal would make the driver refuse `setLong` too. The driver must be mended.
 
-**Fix.** None yet.
-
-**Test.** `harness/known-issues/statements/51-a-bound-date-becomes-a-number-or-a-time.py`. In the control, each column gets the setter of its own
-type. A refusal counts as right.
+**Test.** `JdbcDriverIT.aDateLooksLikeItsCountOfDays` holds the proof for numbers.

@@ -1,5 +1,8 @@
 package io.fedcat.cli;
 
+import static io.fedcat.cli.ForgedParameter.RAW;
+import static io.fedcat.cli.ForgedParameter.field;
+import static io.fedcat.cli.ForgedParameter.join;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +21,15 @@ import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Strangers;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.stores.Stores;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -355,6 +366,86 @@ class SqlServerIT {
             assertThatThrownBy(() -> columns(undescribed.executeQuery(), 1))
                     .hasStackTraceContaining("Prepare it again");
             assertThat(columns(named.executeQuery(), 1)).isEmpty();
+        }
+    }
+
+    @Test
+    void aPreparedInsertNeverFillsOtherColumnsThanItWasPreparedFor() throws IOException, SQLException {
+        createWithFiles("changing.routes", "changing");
+        run("schema add-column changing.routes destination string").text();
+        try (Connection jdbc = server.jdbcForStatements();
+                PreparedStatement all = jdbc.prepareStatement("INSERT INTO changing.routes VALUES (1, 'Santos', ?)");
+                PreparedStatement fixed =
+                        jdbc.prepareStatement("INSERT INTO changing.routes VALUES (1, 'Santos', 'Busan')");
+                PreparedStatement named =
+                        jdbc.prepareStatement("INSERT INTO changing.routes (id, destination) VALUES (2, 'Busan')")) {
+            assertThat(all.executeBatch()).as("an empty batch").containsExactly(0);
+            run("schema drop-column changing.routes note").text();
+            run("schema add-column changing.routes carrier string").text();
+
+            all.setString(1, "Busan");
+            assertThatThrownBy(all::executeUpdate).hasStackTraceContaining("Prepare it again");
+            all.addBatch();
+            assertThatThrownBy(all::executeBatch).hasStackTraceContaining("Prepare it again");
+            assertThatThrownBy(fixed::executeUpdate).hasStackTraceContaining("Prepare it again");
+            named.executeUpdate();
+            assertThat(rows(jdbc, "FROM changing.routes")).containsExactly("2,Busan,null");
+        }
+    }
+
+    /** ADBC sends its headers only when it prepares. */
+    @Test
+    void aStatementThatWasPreparedUnderAutocommitRunsWithoutThatHeader() throws Exception {
+        createWithFiles("changing.agreed", "changing");
+        Metadata consent = new Metadata();
+        consent.put(Metadata.Key.of("fedcat-autocommit", Metadata.ASCII_STRING_MARSHALLER), "always");
+        ManagedChannel channel = ForgedParameter.connect(server);
+        try {
+            String prepared = call(
+                    ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(consent)),
+                    "DoAction",
+                    field(1, "CreatePreparedStatement".getBytes(StandardCharsets.UTF_8)),
+                    "ActionCreatePreparedStatementRequest",
+                    "INSERT INTO changing.agreed (id) VALUES (4711)");
+            String handle = prepared.substring(prepared.indexOf("{\""), prepared.lastIndexOf('}') + 1);
+            byte[] isACommand = {8, 2};
+            call(channel, "GetFlightInfo", isACommand, "CommandPreparedStatementQuery", handle);
+        } finally {
+            channel.shutdownNow();
+        }
+
+        assertThat(remote("--csv", "SELECT id FROM changing.agreed").text()).isEqualTo("id\n4711\n");
+    }
+
+    /** Sends a request whose second field is a message of Flight SQL with one text. */
+    private static String call(Channel channel, String method, byte[] firstField, String type, String text) {
+        byte[] message = join(
+                field(1, ("type.googleapis.com/arrow.flight.protocol.sql." + type).getBytes(StandardCharsets.UTF_8)),
+                field(2, field(1, text.getBytes(StandardCharsets.UTF_8))));
+        MethodDescriptor<byte[], byte[]> called = MethodDescriptor.newBuilder(RAW, RAW)
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName("arrow.flight.protocol.FlightService/" + method)
+                .build();
+        return new String(
+                ClientCalls.blockingUnaryCall(
+                        channel, called, CallOptions.DEFAULT, join(firstField, field(2, message))),
+                StandardCharsets.UTF_8);
+    }
+
+    @Test
+    void aDayWithoutAMidnightIsNotBoundAsTheNext() throws SQLException {
+        String echo = "SELECT ?::date::varchar";
+        // This is also what the driver sends for the 28th in Rome, where summer time began at midnight.
+        Date sent = Date.valueOf("1967-05-29");
+        for (String zone : List.of("Europe/Rome", "unknown")) {
+            try (Connection jdbc =
+                    server.jdbc(Map.of("token", analyst, "fedcat-bound-dates", "midnight", "fedcat-jvm-zone", zone))) {
+                assertThatThrownBy(() -> bound(jdbc, echo, sent)).hasStackTraceContaining("had no midnight");
+            }
+        }
+        try (Connection jdbc = server.jdbc(
+                Map.of("token", analyst, "fedcat-bound-dates", "midnight", "fedcat-jvm-zone", "Europe/Berlin"))) {
+            assertThat(bound(jdbc, echo, sent)).containsExactly("1967-05-29");
         }
     }
 

@@ -10,6 +10,7 @@ import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.SecurityConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -74,6 +75,10 @@ final class SqlServerProcess implements AutoCloseable {
 
     Connection jdbc(String token) throws SQLException {
         return jdbc(Map.of("token", token));
+    }
+
+    Connection jdbcForStatements() throws IOException, SQLException {
+        return jdbc(Map.of("token", Files.readString(credentialFile()).strip(), "fedcat-autocommit", "always"));
     }
 
     Connection jdbc(Map<String, String> settings) throws SQLException {

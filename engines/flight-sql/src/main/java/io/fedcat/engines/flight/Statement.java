@@ -1,5 +1,7 @@
 package io.fedcat.engines.flight;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * What a ticket or the handle of a prepared statement holds. The client keeps it, so the server remembers nothing between calls,
  * and any server of a catalog can take the next call. A forged one gains nothing: its SQL is checked like any other.
  *
+ * @param target the columns that a prepared UPDATE, DELETE or INSERT fills; null for a query. It also shows that the client agreed to
+ *     autocommit when it prepared the statement, since ADBC sends no headers when it runs one.
  * @param id makes the ticket of each run differ, since a run is cancelled by its ticket
  * @param template the SQL as it was prepared, with its placeholders
  * @param sql the SQL to run
@@ -26,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param timesAsText whether the client was told to expect times and timestamps as text
  * @param prepared whether the query was prepared, as all of JDBC's are
  */
+@JsonPropertyOrder("target")
 public record Statement(
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String target,
         String id,
         String template,
         String sql,
@@ -55,6 +61,9 @@ public record Statement(
     /** The trailer that holds the catalog's error code, if the catalog refused. */
     public static final String ERROR_CODE = "fedcat-error";
 
+    /** The trailer of a call that failed before it was let change any row. */
+    public static final String NOT_BEGUN = "fedcat-not-begun";
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     public static Statement of(ByteString handle) {
@@ -65,22 +74,28 @@ public record Statement(
         }
     }
 
-    /** A query that was not prepared. */
-    public static Statement plain(String sql) {
-        return new Statement("", "", sql, null, null, false, false);
+    /** Whether a handle is that of an UPDATE, a DELETE or an INSERT. It parses nothing, so the gateway may ask. */
+    public static boolean changesRows(ByteString handle) {
+        return handle.startsWith(ByteString.copyFromUtf8("{\"target\":"));
     }
 
-    public static Statement prepared(String sql, Description description) {
+    /** A query that was not prepared. */
+    public static Statement plain(String sql) {
+        return new Statement(null, "", "", sql, null, null, false, false);
+    }
+
+    public static Statement prepared(String sql, Description description, @Nullable String target) {
         List<String> types = description.parameterTypes();
         // With parameters, the columns are known only once the values are.
         return types.isEmpty()
-                ? new Statement("", sql, sql, description.columns(), null, false, true)
-                : new Statement("", sql, sql, null, new Placeholders(types, description.shape()), false, true);
+                ? new Statement(target, "", sql, sql, description.columns(), null, false, true)
+                : new Statement(target, "", sql, sql, null, new Placeholders(types, description.shape()), false, true);
     }
 
     /** @param filled the template with a constant for each placeholder */
     public Statement bound(String filled) {
-        return new Statement("", template, filled, parameters == null ? columns : null, parameters, false, true);
+        return new Statement(
+                target, "", template, filled, parameters == null ? columns : null, parameters, false, true);
     }
 
     /** An UPDATE, a DELETE or an INSERT keeps its constants in the place of its SQL. */
@@ -106,6 +121,7 @@ public record Statement(
     /** A ticket for one run. */
     public Ticket ticket(@Nullable List<ResultColumn> announced, boolean asText) {
         Statement run = new Statement(
+                null,
                 UUID.randomUUID().toString(),
                 parameters == null ? "" : template,
                 sql,

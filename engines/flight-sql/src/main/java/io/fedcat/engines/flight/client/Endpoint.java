@@ -6,6 +6,7 @@ import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.CallOption;
@@ -32,6 +35,8 @@ import org.apache.arrow.memory.BufferAllocator;
 /** The connection to one SQL server. */
 record Endpoint(
         URI url, ManagedChannel channel, FlightClient flight, Credentials credentials, boolean showsCredential) {
+
+    static final Executor PROBES = Executors.newCachedThreadPool(new DefaultThreadFactory("sql-probe", true));
 
     static Endpoint of(URI url, Credentials credentials) throws IOException {
         boolean tls = "grpc+tls".equals(url.getScheme());

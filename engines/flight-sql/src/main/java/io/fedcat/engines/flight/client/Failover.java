@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -25,12 +24,8 @@ final class Failover {
     /** A first call also loads classes and shakes hands. */
     private static final Duration FIRST_SILENCE = Duration.ofSeconds(2);
 
-    private final Executor later = CompletableFuture.delayedExecutor(
-            PROBE_EVERY.toMillis(), MILLISECONDS, Executors.newCachedThreadPool(probe -> {
-                Thread thread = new Thread(probe, "sql-probe");
-                thread.setDaemon(true);
-                return thread;
-            }));
+    private final Executor later =
+            CompletableFuture.delayedExecutor(PROBE_EVERY.toMillis(), MILLISECONDS, Endpoint.PROBES);
 
     private final List<Endpoint> servers;
     private final AtomicInteger preferred = new AtomicInteger();

@@ -44,7 +44,7 @@ public final class RemoteResult implements AutoCloseable {
         try {
             FlightStream stream = query.answer();
             while (nextRow == rowsInBatch) {
-                if (!stream.next()) {
+                if (!SilenceWatch.await(query.server(), stream::next, query::cancel)) {
                     return null;
                 }
                 rowsInBatch = stream.getRoot().getRowCount();
@@ -67,7 +67,8 @@ public final class RemoteResult implements AutoCloseable {
 
     private Schema schema() {
         try {
-            return query.answer().getSchema();
+            FlightStream stream = query.answer();
+            return SilenceWatch.await(query.server(), stream::getSchema, query::cancel);
         } catch (FlightRuntimeException e) {
             throw explain(query.server().url(), e);
         }

@@ -81,11 +81,19 @@ public final class SqlServerClient implements AutoCloseable {
         List<Result> results = new ArrayList<>();
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             onStart.accept(() -> call.cancel(null));
-            call.run(() ->
-                    server.forACall().doAction(action, server.with(headers)).forEachRemaining(results::add));
+            SilenceWatch.await(
+                    server,
+                    () -> {
+                        call.run(() -> server.forACall()
+                                .doAction(action, server.with(headers))
+                                .forEachRemaining(results::add));
+                        return results;
+                    },
+                    () -> call.cancel(null));
         } catch (FlightRuntimeException e) {
             RuntimeException why = RemoteResult.explain(server.url(), e);
             boolean wasRefused = why instanceof CatalogException
+                    || (e.status().metadata() != null && e.status().metadata().containsKey(Statement.NOT_BEGUN))
                     || e.status().code() == FlightStatusCode.INVALID_ARGUMENT
                     || e.status().cause() instanceof ConnectException;
             throw wasRefused

@@ -20,6 +20,9 @@ public record Ending(Status.Code code, String description, String errorCode) {
     private static final Metadata.Key<String> ERROR_CODE =
             Metadata.Key.of(Statement.ERROR_CODE, Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> NOT_BEGUN =
+            Metadata.Key.of(Statement.NOT_BEGUN, Metadata.ASCII_STRING_MARSHALLER);
+
     public Ending(Status.Code code, String description) {
         this(code, description, "");
     }
@@ -44,8 +47,12 @@ public record Ending(Status.Code code, String description, String errorCode) {
         return isOk() ? Status.OK : code.toStatus().withDescription(description);
     }
 
-    public Metadata trailers() {
+    /** @param mayHaveChangedRows false only if the call has changed none, and never will */
+    public Metadata trailers(boolean mayHaveChangedRows) {
         Metadata trailers = new Metadata();
+        if (!isOk() && !mayHaveChangedRows) {
+            trailers.put(NOT_BEGUN, "true");
+        }
         if (!errorCode.isEmpty()) {
             trailers.put(ERROR_CODE, errorCode);
         }

@@ -44,6 +44,10 @@ record Caller(
                 requireNonNull(CallControl.KEY.get()));
     }
 
+    Caller autocommitting() {
+        return new Caller(catalog, version, client, crowded, true, control);
+    }
+
     boolean zoneBlind() {
         return client.zoneBlind();
     }

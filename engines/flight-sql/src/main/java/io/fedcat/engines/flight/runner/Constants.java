@@ -169,6 +169,17 @@ final class Constants {
                                     + " add &%s=midnight to the connection's URL")
                             .formatted(day, Request.BOUND_DATES));
         }
+        if (!day.isAfter(LocalDate.EPOCH)
+                && isAsAnnounced(vector)
+                && Midnights.mayLack(day.minusDays(1), client.zone())) {
+            throw refusal(("the JDBC driver also sends %s for the day before, which had no midnight in %s."
+                            + " Write the placeholder as ?::varchar::date, and use setString")
+                    .formatted(
+                            day,
+                            client.zone() == null
+                                    ? "some zones, and " + Request.JVM_ZONE + " names none"
+                                    : client.zone()));
+        }
         return temporal(day, "DATE");
     }
 

@@ -78,8 +78,8 @@ final class Queries {
         return statements;
     }
 
-    Description describeStatement(Caller caller, String sql) {
-        return newStatements(caller, sql).describe(sql);
+    Statements.Prepared prepare(Caller caller, String sql) {
+        return newStatements(caller, sql).prepare(sql);
     }
 
     private Statements newStatements(Caller caller, String sql) {

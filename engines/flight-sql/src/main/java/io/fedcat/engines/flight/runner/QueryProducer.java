@@ -38,6 +38,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Flight SQL's calls about queries and statements. Describing a query reads no row. Its rows, and their one cut, are taken by DoGet. */
 final class QueryProducer extends MetadataProducer {
@@ -75,8 +76,9 @@ final class QueryProducer extends MetadataProducer {
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
         String sql = request.getQuery();
-        Description description = Statements.isStatement(sql) ? describeUpdate(call, sql) : describe(call, sql);
-        Statement statement = Statement.prepared(sql, description);
+        Statements.Prepared change = Statements.isStatement(sql) ? prepare(Caller.of(call), sql) : null;
+        Description description = change == null ? describe(call, sql) : change.parameters();
+        Statement statement = Statement.prepared(sql, description, change == null ? null : change.target());
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(statement.handle())
                         .setDatasetSchema(bytesOf(preparedSchema(description.columns(), call)))
@@ -118,7 +120,7 @@ final class QueryProducer extends MetadataProducer {
     @Override
     public Runnable acceptPutStatement(
             CommandStatementUpdate update, CallContext call, FlightStream values, StreamListener<PutResult> client) {
-        return () -> answer(client, update(call, update.getQuery(), List.of(List.of())));
+        return () -> answer(client, update(Caller.of(call), update.getQuery(), null, List.of(List.of())));
     }
 
     @Override
@@ -134,7 +136,7 @@ final class QueryProducer extends MetadataProducer {
                     ? List.of(List.of())
                     : translating(() -> Parameters.rowsIn(
                             values, placeholders.types(), Caller.of(call).client(), MAX_RUNS));
-            answer(client, update(call, prepared, runs));
+            answer(client, runs.isEmpty() ? DoPutUpdateResult.getDefaultInstance() : update(call, prepared, runs));
         };
     }
 
@@ -155,26 +157,31 @@ final class QueryProducer extends MetadataProducer {
     }
 
     private DoPutUpdateResult update(CallContext call, Statement prepared, List<List<String>> runs) {
+        Caller caller =
+                prepared.target() == null ? Caller.of(call) : Caller.of(call).autocommitting();
         Statement.Placeholders placeholders = prepared.parameters();
         if (placeholders != null) {
-            if (runs.isEmpty() || runs.get(0).size() != placeholders.types().size()) {
+            if (runs.get(0).size() != placeholders.types().size()) {
                 throw Statuses.of(CallStatus.INVALID_ARGUMENT, "expected one value for each placeholder");
             }
-            if (!describeUpdate(call, prepared.template()).parameterTypes().equals(placeholders.types())) {
+            if (!prepare(caller, prepared.template())
+                    .parameters()
+                    .parameterTypes()
+                    .equals(placeholders.types())) {
                 throw Statuses.of(
                         CallStatus.INVALID_ARGUMENT,
                         "a table's schema has changed this statement's parameters since it was prepared. Prepare it again");
             }
         }
-        return update(call, prepared.template(), runs);
+        return update(caller, prepared.template(), prepared.target(), runs);
     }
 
-    private DoPutUpdateResult update(CallContext call, String sql, List<List<String>> runs) {
+    private DoPutUpdateResult update(Caller caller, String sql, @Nullable String target, List<List<String>> runs) {
 
         AtomicInteger saved = new AtomicInteger();
         long rows;
         try {
-            rows = translating(() -> queries.statementsOf(Caller.of(call), sql).executeBatch(sql, runs, saved::set));
+            rows = translating(() -> queries.statementsOf(caller, sql).executeBatch(sql, target, runs, saved::set));
         } catch (FlightRuntimeException e) {
             throw saved.get() == 0
                     ? e
@@ -196,9 +203,12 @@ final class QueryProducer extends MetadataProducer {
     }
 
     /** Drivers know a statement from a query by its lack of columns. */
-    private Description describeUpdate(CallContext call, String sql) {
-        Description found = translating(() -> queries.describeStatement(Caller.of(call), sql));
-        return new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape());
+    private Statements.Prepared prepare(Caller caller, String sql) {
+        Statements.Prepared prepared = translating(() -> queries.prepare(caller, sql));
+        Description found = prepared.parameters();
+        return new Statements.Prepared(
+                new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape()),
+                prepared.target());
     }
 
     @Override

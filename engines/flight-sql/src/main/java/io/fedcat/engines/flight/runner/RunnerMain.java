@@ -10,6 +10,7 @@ import io.fedcat.engines.duckdb.Sandbox;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Ending;
+import io.fedcat.engines.flight.link.Heartbeat;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
@@ -73,6 +74,7 @@ public final class RunnerMain {
                 links.add(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
             }
             ExecutorService threads = EngineThreads.newPool("sql-call");
+            threads.execute(orEnd(directory, Heartbeat::send));
             threads.execute(orEnd(directory, () -> {
                 ServerServiceDefinition flight = start(setup, threads);
                 HeapTrimmer heap = new HeapTrimmer();

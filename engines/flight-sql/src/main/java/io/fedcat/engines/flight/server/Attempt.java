@@ -26,7 +26,7 @@ final class Attempt {
     private static final Duration TIME_TO_STOP = Duration.ofMillis(200);
 
     /** It is longer if other calls may have to be repeated then. */
-    private static final Duration TIME_TO_STOP_IN_COMPANY = Duration.ofSeconds(2);
+    static final Duration TIME_TO_STOP_IN_COMPANY = Duration.ofSeconds(2);
 
     private static final Duration MOST_PATIENCE = Duration.ofSeconds(2);
 
@@ -83,7 +83,7 @@ final class Attempt {
         } finally {
             end();
         }
-        if (givesWay || (spoilt && !isFinal && seat.mayBeBlameless())) {
+        if (givesWay || (spoilt && !isFinal && (seat.mayBeBlameless() || seat.runner.fellSilent()))) {
             return Optional.empty();
         }
         held.forEach(client.reply::send);
@@ -98,11 +98,11 @@ final class Attempt {
         return Duration.ofNanos(System.nanoTime() - beganAt);
     }
 
-    /** Any thread may call this. */
-    synchronized void stop() {
+    /** Any thread may call this. The work ends within the given time, if need be with its runner. */
+    synchronized void stop(Duration within) {
         if (!stopped && !over) {
             stopped = true;
-            seat.runner.killIn(this, isFinal ? TIME_TO_STOP : TIME_TO_STOP_IN_COMPANY);
+            seat.runner.killIn(this, isFinal ? Collections.min(List.of(TIME_TO_STOP, within)) : within);
             signal(Link.Signal.STOP);
         }
     }
@@ -166,10 +166,10 @@ final class Attempt {
             isFinal = true;
             held.forEach(client.reply::send);
             held.clear();
-            signal(Link.Signal.ALONE);
+            signal(client.reply.allowChanges() ? Link.Signal.ALONE : Link.Signal.STOP);
         } else {
             givesWay = true;
-            stop();
+            stop(TIME_TO_STOP_IN_COMPANY);
         }
     }
 

@@ -115,7 +115,7 @@ final class Gateway implements AutoCloseable {
             share = admission.open(caller.principal());
         } catch (RuntimeException e) {
             Ending refusal = Ending.of(e);
-            call.close(refusal.status(), refusal.trailers());
+            call.close(refusal.status(), refusal.trailers(false));
             return new ServerCall.Listener<>() {};
         }
         OpenCall started = new OpenCall(this, call, caller, passedOn(headers), share);

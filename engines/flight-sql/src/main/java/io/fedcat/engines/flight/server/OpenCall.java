@@ -7,6 +7,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,15 +112,20 @@ final class OpenCall extends ServerCall.Listener<byte[]> {
     }
 
     void stop(Ending why) {
-        relay.stop(why);
+        relay.stop(why, Attempt.TIME_TO_STOP_IN_COMPANY);
     }
 
+    /** The time that a call may need to stop is part of its limit, but at most a twentieth of that. */
     void stopIfLate() {
-        if (timeLimit.isOverBy(Duration.ZERO)) {
-            stop(new Ending(
-                    Status.Code.DEADLINE_EXCEEDED,
-                    "the query took longer than the server's limit of %s s"
-                            .formatted(gateway.timeout().toSeconds())));
+        Duration toStop = Collections.min(
+                List.of(Attempt.TIME_TO_STOP_IN_COMPANY, gateway.timeout().dividedBy(20)));
+        if (timeLimit.isOverBy(toStop.negated())) {
+            relay.stop(
+                    new Ending(
+                            Status.Code.DEADLINE_EXCEEDED,
+                            "the query took longer than the server's limit of %s s"
+                                    .formatted(gateway.timeout().toSeconds())),
+                    toStop);
         }
         if (timeLimit.isOverBy(TIME_TO_READ)) {
             reply.reset();

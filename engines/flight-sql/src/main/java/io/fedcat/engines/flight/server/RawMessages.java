@@ -58,9 +58,12 @@ final class RawMessages {
                 || command.endsWith(".CommandPreparedStatementUpdate");
     }
 
-    /** A prepared statement that is run as a query is not known for one here. */
     static boolean changesRows(Request request) {
         byte[] first = request.messages().get(0);
+        // JDBC runs a prepared statement by asking for its FlightInfo.
+        if (request.method().endsWith("FlightInfo")) {
+            return Statement.changesRows(field(first, 2, 2, 1));
+        }
         return request.method().endsWith("/" + Gateway.DO_PUT)
                 ? field(first, 1, 2, 1).toStringUtf8().endsWith("StatementUpdate")
                 : request.method().endsWith("/" + Gateway.DO_ACTION)

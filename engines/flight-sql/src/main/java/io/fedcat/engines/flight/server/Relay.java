@@ -5,6 +5,7 @@ import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.flight.link.Request;
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,8 @@ final class Relay {
         reply.end(ending);
     }
 
-    /** Ends the reply at once, and the work within moments. Any thread may call this. */
-    synchronized void stop(Ending why) {
+    /** Ends the reply at once, and the work within the given time. Any thread may call this. */
+    synchronized void stop(Ending why, Duration within) {
         if (reply.hasEnded()) {
             return;
         }
@@ -54,7 +55,7 @@ final class Relay {
             waiting.interrupt();
         }
         if (working != null) {
-            working.stop();
+            working.stop(within);
         }
     }
 

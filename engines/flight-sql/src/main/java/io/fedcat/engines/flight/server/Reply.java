@@ -34,6 +34,7 @@ final class Reply {
     private final @Nullable String token;
     private boolean begun;
     private boolean ended;
+    private boolean mayChangeRows;
 
     /**
      * Make it on the call's own thread.
@@ -68,8 +69,14 @@ final class Reply {
             if (ending.isOk()) {
                 begin();
             }
-            call.close(ending.status(), ending.trailers());
+            call.close(ending.status(), ending.trailers(mayChangeRows));
         }
+    }
+
+    /** Returns false if it is too late, since the client has been told how the call ended. */
+    synchronized boolean allowChanges() {
+        mayChangeRows = true;
+        return !ended;
     }
 
     synchronized boolean hasEnded() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.engines.flight.link.Ending;
+import io.fedcat.engines.flight.link.Heartbeat;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
@@ -47,6 +48,7 @@ final class Runner {
     private final Map<Object, Long> deadlines = new HashMap<>();
 
     private volatile boolean killed;
+    private volatile boolean fellSilent;
     private volatile long residentMib;
 
     /** Returns as soon as the process exists. */
@@ -107,6 +109,11 @@ final class Runner {
         return !killed && process.isAlive() && !has(command.maxSharedMib()) && Files.isDirectory(directory);
     }
 
+    /** Whether it was killed for its silence, which may have begun before its calls did. */
+    boolean fellSilent() {
+        return fellSilent;
+    }
+
     /** Whether earlier queries have left so much in it that the next would not get all its memory. */
     boolean hasGrown() {
         return has(command.maxIdleMib());
@@ -145,8 +152,14 @@ final class Runner {
         Ending ending = new Ending(
                 Status.Code.INTERNAL,
                 "the process that ran the query ended unexpectedly. Other queries are not affected");
+        Heartbeat heartbeat = new Heartbeat(process);
         try {
             while (!process.waitFor(ProcessMemory.INTERVAL.toMillis(), MILLISECONDS) && !isDue()) {
+                if (heartbeat.hasStopped(ProcessMemory.INTERVAL)) {
+                    LOG.warn("The runner {} gives no sign of life, and is killed", process.pid());
+                    fellSilent = true;
+                    break;
+                }
                 residentMib = ProcessMemory.mibOf(process);
                 if (residentMib > command.maxResidentMib()) {
                     killed = true;

@@ -69,7 +69,6 @@ record RunnerCommand(
                         RunnerMain.class.getName(),
                         directory.toString(),
                         socket.toString())
-                .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT);
         WITHHELD_VARIABLES.forEach(builder.environment()::remove);
         byte[] line = (setup.apply(copies.room()).line() + "\n").getBytes(UTF_8);
