@@ -23,6 +23,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -147,6 +149,32 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
                     .forEach(key -> send(producer, "skus", 0, key, null));
         }
         assertThat(publishedRows("skus")).containsExactly(wrapped, "a", "b");
+    }
+
+    @Test
+    void aTombstoneInJsonHasABinaryKeyInBase64() throws IOException {
+        createKeyed("seals", 1, "{name: id, type: binary, key: true}", "{}");
+        try (Producer<String, String> producer = producer()) {
+            Stream.of("AQI=", "AQM=").forEach(id -> send(producer, "seals", 0, "any", rowWithId(id)));
+            send(producer, "seals", 0, "\"AQI=\"", null);
+        }
+        assertThat(publishedRows("seals")).containsExactly("AQM=");
+    }
+
+    @Test
+    void aKeysOlderRecordInAnAddedPartitionLoses() throws Exception {
+        createKeyed("grown", 1, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+        }
+        long now = System.currentTimeMillis();
+        try (Producer<String, String> producer = producer()) {
+            send(producer, new ProducerRecord<>("grown", 1, now - 1, "1", "{\"id\": 1, \"status\": \"old\"}"));
+            send(producer, new ProducerRecord<>("grown", 0, now, "1", "{\"id\": 1, \"status\": \"new\"}"));
+        }
+        assertThat(publishedRows("grown")).containsExactly("1 new");
     }
 
     @Test

@@ -112,6 +112,17 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     @Test
+    void aRowThatFollowsATruncationOfItsOwnOrderOutlastsAReplay() {
+        for (int replay = 0; replay < 2; replay++) {
+            send(
+                    change("c", 20, "'id':1,'status':'old'"),
+                    change("t", 20, ""),
+                    change("c", 20, "'id':2,'status':'new'"));
+            assertThat(rows()).containsExactly("2:new");
+        }
+    }
+
+    @Test
     void shiftingDeferredKeysKeepsEveryRow() {
         send(
                 change("c", 1, "'id':1,'status':'a'"),

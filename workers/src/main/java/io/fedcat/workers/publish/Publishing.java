@@ -168,6 +168,11 @@ final class Publishing implements AutoCloseable {
         }
         checkedAtNanos = now;
         LogEnds ends = firstRound ? store.check(log.lanes()) : store.checkGrownLanes(log.lanes());
+        int added = ends.end().size() - lanes;
+        // A new lane may have older records of a key than the others.
+        if (added > 0 && table.keyed() && triesToAddLanes(table, added)) {
+            return Result.LANES_ADDED;
+        }
         List<LaneRange> ranges = grown(log.lanes(), ends);
         long records = positions(ranges);
         if (log.lanes().identity() == null && ends.identity() != null && isBacklogToDecode(table, log, ranges)) {
@@ -187,13 +192,29 @@ final class Publishing implements AutoCloseable {
         boolean saved = (busy || (table.keyed() && !ranges.isEmpty()) || (log.setsAside() && records > 0))
                 ? decodeAndPublish(table)
                 : ranges.isEmpty() || commit(table, ranges, ends.identity(), Optional.empty());
-        int added = ends.end().size() - lanes;
         if (added == 0) {
             return saved ? Result.PUBLISHED : Result.REFUSED;
         }
-        // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
-        AddLanes more = new AddLanes(table.name(), table.schema().id(), source, lanes, LaneVector.zeros(added));
-        return isSaved(turn.commit(List.of(more), 0, added + " new lanes")) ? Result.LANES_ADDED : Result.REFUSED;
+        return addLanes(table, added) ? Result.LANES_ADDED : Result.REFUSED;
+    }
+
+    private boolean triesToAddLanes(Table table, int added) {
+        try {
+            return addLanes(table, added);
+        } catch (CatalogException reportedByTheSecondTry) {
+            return false;
+        }
+    }
+
+    /** In a commit of its own, so that the other lanes go on even if this publisher may not alter the table. */
+    private boolean addLanes(Table table, int added) {
+        AddLanes more = new AddLanes(
+                table.name(),
+                table.schema().id(),
+                source,
+                table.source(source).lanes().count(),
+                LaneVector.zeros(added));
+        return isSaved(turn.commit(List.of(more), 0, added + " new lanes"));
     }
 
     /** Whether the log has gained no lane, and this block no backlog that is published without segments. */

@@ -3,6 +3,7 @@ package io.fedcat.workers.recovery;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
@@ -26,7 +27,7 @@ final class KeyVerdicts {
     KeyVerdicts(Comparison comparison, Stores stores, Table table) {
         this.comparison = comparison;
         this.isKeyed = table.keyed();
-        this.mayBeDeletedByARecord = isKeyed ? deletesInLog(stores, table) : copy -> false;
+        this.mayBeDeletedByARecord = isKeyed ? deletesInLog(comparison, stores, table) : copy -> false;
     }
 
     /** Takes the copies, grouped by key, in {@link RowCopy#ORDER}. A row that the table shows gets no verdict. */
@@ -63,8 +64,18 @@ final class KeyVerdicts {
     }
 
     /** A delete kills no origin if its key's row had been given up, or lost with a restore. */
-    private static Predicate<RowCopy> deletesInLog(Stores stores, Table table) {
-        LogDeletes deletes = new LogDeletes(stores, table);
+    private static Predicate<RowCopy> deletesInLog(Comparison comparison, Stores stores, Table table) {
+        LogDeletes deletes;
+        try {
+            deletes = new LogDeletes(stores, table);
+        } catch (StoreException e) {
+            comparison
+                    .unreadable()
+                    .put(
+                            "the log's deletes",
+                            "%s. So the rows that may be missing are in 'other'".formatted(e.getMessage()));
+            return copy -> true;
+        }
         List<Column> deciding = KeyReader.columnsOf(table.schema());
         return copy -> deletes.mayHaveDeleted(Row.of(
                 copy.origin(),

@@ -228,6 +228,11 @@ public final class ChangeRecords {
                 && LogField.parse(fields.get(keyPlaces[0]).name()).part() == LogField.Part.VALUE;
     }
 
+    /** Of its first key column. */
+    public boolean hasBinaryKey() {
+        return wanted.get(keyPlaces[0]).type().kind() == ColumnType.Kind.BINARY;
+    }
+
     /** As {@link #decoded}, for a tombstone whose key is the value of the only key column. */
     public Projection ofBareTombstones() {
         return ofTombstones(

@@ -53,7 +53,7 @@ final class Tombstones {
         // Kafka Connect may put a schema beside a key.
         JsonNode value = json.size() == 2 && json.has("schema") ? json.path("payload") : json;
         if (changes.hasOneKeyInTheValue() && value.isValueNode() && !value.isNull()) {
-            add(bare, tombstone, value.asText().getBytes(UTF_8), key, batch);
+            add(bare, tombstone, bytesOf(value), key, batch);
         } else if (json.isObject() && changes.mayHaveLiteralKeys()) {
             addFirstThatFits(Stream.concat(withFields.stream(), Stream.of(bare)).toList(), tombstone, key, batch);
         } else if (json.isObject() || withFields.get(0).outside.namesASchemaWithFields(tombstone)) {
@@ -92,6 +92,17 @@ final class Tombstones {
                     : MissingNode.getInstance();
         } catch (IOException otherText) {
             return MissingNode.getInstance();
+        }
+    }
+
+    /** JSON has a binary column's bytes in Base64. */
+    private byte[] bytesOf(JsonNode key) {
+        try {
+            return changes.hasBinaryKey() && key.isTextual()
+                    ? key.binaryValue()
+                    : key.asText().getBytes(UTF_8);
+        } catch (IOException notBase64) {
+            return key.asText().getBytes(UTF_8);
         }
     }
 }

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** All the records of a keyed table's log. Each is applied to the dictionary in the commit that publishes it. */
 public final class ChangeStream implements Write {
-    /** @param cells of a delete, only the id and the order count */
-    public record Event(Cells cells, @Nullable Long order, boolean deletes) {}
+    /**
+     * @param cells of a delete, only the id and the order count
+     * @param isBad whether it is set aside, and changes nothing
+     */
+    public record Event(Cells cells, @Nullable Long order, boolean deletes, boolean isBad) {}
 
     private final Map<Integer, List<Event>> lanes = new TreeMap<>();
 
@@ -43,11 +46,14 @@ public final class ChangeStream implements Write {
         }
         for (Change change : commit.changes()) {
             for (LaneRange range : change instanceof Publish publish ? publish.ranges() : List.<LaneRange>of()) {
-                lanes.getOrDefault(range.lane(), List.of())
+                lanes
+                        .getOrDefault(range.lane(), List.of())
                         .subList(
                                 (int) range.onFrom(givenUpBelow.getOrDefault(range.lane(), 0L))
                                         .from(),
                                 (int) range.to())
+                        .stream()
+                        .filter(event -> !event.isBad)
                         .forEach(event -> apply(event, seen, next));
             }
         }

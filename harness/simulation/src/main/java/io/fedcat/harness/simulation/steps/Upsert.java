@@ -71,7 +71,14 @@ final class Upsert implements Step {
         if (deletes) {
             record.put("fedcat:op", "d");
         }
-        sent.add(new Event(cells, (Long) cells.byName().get(Column.ORDER), deletes));
+        boolean isBad = log.setsAside()
+                && !world.damage().mayUndoSettingAside()
+                && world.dice().oneIn(10);
+        if (isBad) {
+            world.trace().count("bad records");
+            record.put(Column.ORDER, "seven");
+        }
+        sent.add(new Event(cells, (Long) cells.byName().get(Column.ORDER), deletes, isBad));
         records.add(Json.write(record));
     }
 
