@@ -31,3 +31,10 @@ The old list stays in the note and shrinks as entries are added. Its digests can
 
 The same release reads partition values and spaced CSV differently, so an unchanged input would have looked new to a note of the earlier release. Samples are therefore also compared
 in the old spelling, and without the columns in which all of them are null.
+
+## What is left
+
+- **A file beyond the last 20,000 is loaded again.** The entries could go to the file store's board in chunks that the note names. That was designed and not built:
+  a chunk that is lost, or left behind in a detached store, would stop every load of the table.
+- **An equal file that is named alone is skipped.** Nothing tells it from the same file under a new name.
+- **A failed ingest that is repeated from a pipe, with other rows first, doubles rows.** Its first batch is that of any new input.

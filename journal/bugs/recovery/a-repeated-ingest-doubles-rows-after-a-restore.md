@@ -1,6 +1,6 @@
 # A repeated ingest doubles rows after a restore
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/62.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/62.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** The note of an ingest into a row store is only in the catalog, and is lost with it. An ingest into a log also leaves a trace on the log's board (workers/ingest).
 
-**The fix.** None has been tried.
+**The fix.** An ingest leaves the same copy on a row store's board, before its first commit. So the repeat stops and names its rows as in doubt. Whether an export has brought them back cannot be known, since a load or a statement may have.
 
-**The test.** `harness/known-issues/leads/62-a-repeated-ingest-doubles-rows-after-a-restore.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**The test.** `RestoredIngestIT.aRepeatNeitherSkipsNorDoublesRows`. It used to expect that repeat to succeed, against the guide. It expects the refusal, follows its advice, and checks the same counts.
+
+**The cost.** One read and two small transactions for each ingest into a row store. They were not timed. An export with the rows of an unnamed, unfinished ingest needs `--id`.

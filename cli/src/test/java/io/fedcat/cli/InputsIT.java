@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -162,6 +164,13 @@ class InputsIT extends LoadedTables {
                 .text();
         assertThat(sql("SELECT id, length(port), length(note) FROM @ ORDER BY id"))
                 .containsExactly("1,5,", "2,4,2");
+
+        String note = "line\n".repeat(1000);
+        run(command, table, write("large.csv", "id, note\n" + ("3, \"" + note + "\"\n").repeat(1000)))
+                .text();
+        assertThat(sql("SELECT count(*) FROM @ WHERE length(note) = 5000")).containsExactly("1000");
+        run(command, table, write("quoted.csv", "id\n\"\"\n"))
+                .assertFailed(ExitCode.USAGE, "an empty field without quotes");
     }
 
     @ParameterizedTest
@@ -176,6 +185,24 @@ class InputsIT extends LoadedTables {
         run(command, table, file, "--empty-rows=skip").text();
         run(command, table, write("b.csv", "id,port\n,\n"), "--empty-rows=keep").text();
         assertThat(sql("FROM @ ORDER BY id")).containsExactly("1,Busan", ",");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "ingest"})
+    @EnabledOnOs(OS.LINUX)
+    void aDeletedFileIsReadThroughItsDescriptor(String command) throws IOException, InterruptedException {
+        create("id long", "").text();
+        Path file = write("here", "id\n1\n");
+        Process holder =
+                new ProcessBuilder("sleep", "600").redirectInput(file.toFile()).start();
+        try {
+            Files.delete(file);
+            run(command, table, "/proc/%s/fd/0".formatted(holder.pid()), "--format=csv")
+                    .text();
+        } finally {
+            holder.destroyForcibly().waitFor();
+        }
+        assertThat(sql("FROM @")).containsExactly("1");
     }
 
     private Path fileWith(int id, Path directory, Random random) throws IOException, SQLException {

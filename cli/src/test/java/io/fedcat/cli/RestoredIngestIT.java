@@ -52,8 +52,15 @@ class RestoredIngestIT {
             run("ingest t.events", csv(200_000, "-3")).assertFailed(ExitCode.REFUSED, "quarantined");
             run("backup accept t.events --yes").text();
 
-            // The row store's rows went back with the catalog, and the log's did not.
-            run("ingest t.events --source rows", csv(100_000, "-2")).text();
+            // The row store's rows went back with the catalog, but an export may have brought them back since.
+            String doubt = run("ingest t.events --source rows", csv(100_000, "-2"))
+                    .assertFailed(ExitCode.FAILED, "all its rows are in doubt")
+                    .err();
+            run(
+                            "ingest t.events --source rows --forget",
+                            doubt.replaceFirst("(?s).*--forget (\\S+).*", "$1"),
+                            csv(100_000, "-2"))
+                    .text();
             Matcher advice = Pattern.compile("--forget (\\S+)")
                     .matcher(run("ingest t.events", csv(0, "-1"))
                             .assertFailed(ExitCode.FAILED, "all its rows are in doubt")

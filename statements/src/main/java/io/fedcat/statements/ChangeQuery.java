@@ -14,10 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** An UPDATE or a DELETE as a query. Each row has an origin, and then, for an UPDATE, a value for each column. */
 final class ChangeQuery {
+    /** Some of the tokens that no alias can follow. */
+    private static final Pattern BEFORE_A_COLUMN =
+            Pattern.compile("(?i)[-+*/%<>=|,.(]|SET|WHERE|AND|OR|NOT|SELECT|WHEN|THEN|ELSE");
+
     private final Statement statement;
     private final Schema schema;
     private final List<SqlToken> tokens;
@@ -28,7 +33,12 @@ final class ChangeQuery {
         this.schema = schema;
         this.tokens = SqlToken.allOf(statement.afterTable());
         TableName table = statement.table();
+        // Another table may have the namespace's name as its alias, and a struct that is called like this one.
+        boolean mayBeAnAlias = IntStream.range(0, tokens.size())
+                .anyMatch(
+                        at -> has(tokens, at, table.namespace()) && !has(tokens, at + 1, ".") && mayEndATable(at - 1));
         this.hasNameToItself = !statement.hasAlias()
+                && !mayBeAnAlias
                 && IntStream.range(0, tokens.size())
                         .filter(at -> has(tokens, at, table.name()))
                         .allMatch(at -> has(tokens, at - 1, ".")
@@ -142,6 +152,10 @@ final class ChangeQuery {
                 : standIns.entrySet().stream()
                         .map(standIn -> standIn.getValue() + " AS " + Sql.name(standIn.getKey()))
                         .collect(joining(", ", "(SELECT *, ", " FROM " + SqlEngine.withOrigins(table) + ")"));
+    }
+
+    private boolean mayEndATable(int at) {
+        return at >= 0 && !BEFORE_A_COLUMN.matcher(tokens.get(at).text()).matches();
     }
 
     private boolean mentions(String... words) {

@@ -159,6 +159,9 @@ class GeneratedStatementsIT {
 
     @Test
     void updatesAndDeletesAgree() throws SQLException {
+        compare(FIRST_ROWS);
+        compare("UPDATE n.t SET d = (SELECT n.t.id FROM (SELECT {id: 9} AS t) n)");
+        compare("WITH o AS (SELECT {id: 8} AS t) UPDATE n.t SET d = (SELECT n.t.id FROM o n)");
         for (int i = 0; i < 60; i++) {
             if (i % 3 == 0) {
                 compare("DELETE FROM n.t");

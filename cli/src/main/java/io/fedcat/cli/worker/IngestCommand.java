@@ -93,7 +93,7 @@ public final class IngestCommand extends StoreCommand {
         FileFormat otherwise = Files.isDirectory(file) ? FileFormat.PARQUET : FileFormat.JSON;
         Function<Path, FileFormat> formats =
                 path -> format == null ? FileFormat.byName(path).orElse(otherwise) : format;
-        if (Files.isRegularFile(file) || Files.isDirectory(file)) {
+        if (isStored(file)) {
             List<FoundFile> files = InputPaths.filesOf(List.of(file), schema, Integer.MAX_VALUE);
             try (FileRows rows = new FileRows(files, formats, emptyRows.chosen, schema)) {
                 ingest(context, file.toRealPath(), () -> rows);

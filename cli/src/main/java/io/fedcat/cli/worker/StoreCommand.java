@@ -14,6 +14,7 @@ import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,13 +74,22 @@ abstract class StoreCommand extends CatalogCommand implements Callable<Integer> 
 
     /** The file or directory itself, or else a copy of what a pipe gives. */
     static Path seekable(Path file, Path copy) throws IOException {
-        if (Files.isRegularFile(file) || Files.isDirectory(file)) {
+        if (isStored(file)) {
             return file;
         }
         try (InputStream input = open(file)) {
             Files.copy(input, copy);
         }
         return copy;
+    }
+
+    /** Whether it can be listed. A name such as /dev/stdin may lead to a file that has been deleted, as a shell's here-document is. */
+    static boolean isStored(Path file) throws IOException {
+        try {
+            return !file.toString().equals("-") && (Files.isRegularFile(file.toRealPath()) || Files.isDirectory(file));
+        } catch (NoSuchFileException nameless) {
+            return false;
+        }
     }
 
     static InputStream open(Path file) throws IOException {

@@ -27,6 +27,7 @@ final class BatchWriter implements AutoCloseable {
     private HeldNote held;
     private @Nullable Opened opened;
     private boolean changedTable;
+    private boolean postedInRowStore;
 
     private record Opened(UUID name, LogStore store, LogWriter writer) {}
 
@@ -76,6 +77,12 @@ final class BatchWriter implements AutoCloseable {
         AtomicReference<HeldNote> next = new AtomicReference<>(held);
         new Ingester(context, source).insert(batch, token -> {
             IngestNote says = held.says();
+            if (!postedInRowStore) {
+                // Only here, since staging has shown that the store is the right one.
+                Table table = catalog.table();
+                new Copies(context.stores(), table, table.source(source)).post(UUID.randomUUID(), says.beginning());
+                postedInRowStore = true;
+            }
             IngestNote done = says.withDone(digests)
                     .withTarget(says.wroteNothing() ? says.target().firstStagedUnder(token) : says.target());
             SetProgress change = held.note().change(done);

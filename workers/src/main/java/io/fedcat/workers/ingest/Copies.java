@@ -16,9 +16,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * The copies that unfinished ingests keep on a log's board. A restore of the catalog loses the notes that are newer than its
- * backup, and a table that is dropped loses all its notes, while the log may keep their rows. A row store needs none, because its
- * rows go back with the catalog.
+ * The copies that unfinished ingests keep on their store's board. A restore of the catalog loses the notes that are newer than its
+ * backup, while a log keeps their rows, and an export brings a row store's back. A table that is dropped loses all its notes too.
  */
 record Copies(Stores stores, Table table, Source source) {
     /** The table goes by its name, since one that is created again has another id, and may show the same records. */
@@ -35,9 +34,7 @@ record Copies(Stores stores, Table table, Source source) {
 
     /** Those of this table. */
     List<Copy> read() {
-        if (source.kind() != SourceKind.LOG) {
-            return List.of();
-        }
+
         Map<String, byte[]> notes;
         try {
             notes = board().read();
@@ -51,6 +48,8 @@ record Copies(Stores stores, Table table, Source source) {
                         Note.parse(new String(posted.getValue(), StandardCharsets.UTF_8), Copy.class).stream())
                 .filter(copy -> copy.catalogId().equals(table.catalogId())
                         && copy.table().equals(table.name()))
+                // Only a log shows its rows to another table.
+                .filter(copy -> source.kind() == SourceKind.LOG || copy.tableId() == table.id())
                 .toList();
     }
 
@@ -67,6 +66,8 @@ record Copies(Stores stores, Table table, Source source) {
     }
 
     private Board board() {
-        return stores.log(table, source).board();
+        return source.kind() == SourceKind.LOG
+                ? stores.log(table, source).board()
+                : stores.rows(table, source).noticeBoard();
     }
 }

@@ -37,17 +37,19 @@ record Forgetting(WorkerContext context, String source) {
         }
         Table table = new TableClient(context).table();
         String target = held.map(found -> found.says().target().source()).orElse(source);
-        for (Source log : table.sources()) {
-            if (log.kind() == SourceKind.LOG
-                    && (log.name().equals(source) || log.name().equals(target))) {
-                Copies copies = new Copies(context.stores(), table, log);
+        for (Source written : table.sources()) {
+            if (written.kind() != SourceKind.FILES
+                    && (written.name().equals(source) || written.name().equals(target))) {
+                Copies copies = new Copies(context.stores(), table, written);
                 List<Copies.Copy> posted = copies.of(id);
-                Set<UUID> writers = new HashSet<>();
-                posted.forEach(copy -> writers.add(copy.writer()));
-                held.map(found -> found.says().unsettled()).ifPresent(pending -> writers.add(pending.writer()));
-                LogStore store = context.stores().log(table, log);
-                writers.forEach(writer ->
-                        store.fence(writer, store.writableLanes(log.lanes().count())));
+                if (written.kind() == SourceKind.LOG) {
+                    Set<UUID> writers = new HashSet<>();
+                    posted.forEach(copy -> writers.add(copy.writer()));
+                    held.map(found -> found.says().unsettled()).ifPresent(pending -> writers.add(pending.writer()));
+                    LogStore store = context.stores().log(table, written);
+                    writers.forEach(writer -> store.fence(
+                            writer, store.writableLanes(written.lanes().count())));
+                }
                 copies.remove(posted);
             }
         }

@@ -104,7 +104,9 @@ public final class ColumnValues {
         } catch (IllegalArgumentException e) {
             throw ErrorCode.MALFORMED.exception(
                     "in column '%s', %s%s",
-                    column.name(), e.getMessage(), value instanceof String ? Spellings.advice(column.type()) : "");
+                    column.name(),
+                    e.getMessage(),
+                    value instanceof String text ? Spellings.advice(text, column.type()) : "");
         }
     }
 }

@@ -56,7 +56,10 @@ final class Spellings {
     }
 
     /** How to write a value of a type whose text has other usual forms, which may have two meanings. It is empty for any other. */
-    static String advice(ColumnType type) {
+    static String advice(String text, ColumnType type) {
+        if (text.isEmpty()) {
+            return ", an empty string. In CSV, write a null as an empty field without quotes";
+        }
         return switch (type.kind()) {
             case INT, LONG -> ". Write numbers without units or separators of thousands, and without a fraction";
             case FLOAT, DOUBLE, DECIMAL ->

@@ -29,8 +29,12 @@ final class CsvCuts {
         this.file = file;
     }
 
-    /** The last is the file's end. */
-    List<Long> ends() throws IOException {
+    /**
+     * The last is the file's end.
+     *
+     * @param isSpaced whether spaces may come before a field's quote
+     */
+    List<Long> ends(boolean isSpaced) throws IOException {
         long size = file.size();
         List<Long> lineStarts = new ArrayList<>(List.of(startOfText(size)));
         for (long at = PIECE_BYTES; at < size; at += PIECE_BYTES) {
@@ -45,12 +49,12 @@ final class CsvCuts {
         int stretches = lineStarts.size() - 1;
         List<Boolean> endsQuoted = IntStream.range(0, stretches)
                 .parallel()
-                .mapToObj(i -> endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), false))
+                .mapToObj(i -> endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), false, isSpaced))
                 .toList();
         List<Long> ends = new ArrayList<>();
         boolean quoted = false;
         for (int i = 0; i < stretches; i++) {
-            quoted = quoted ? endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), true) : endsQuoted.get(i);
+            quoted = quoted ? endsQuoted(lineStarts.get(i), lineStarts.get(i + 1), true, isSpaced) : endsQuoted.get(i);
             if (!quoted) {
                 ends.add(lineStarts.get(i + 1));
             }
@@ -78,7 +82,7 @@ final class CsvCuts {
     }
 
     /** A quote opens only at a field's start, or right after one has closed. Any other, as in {@code 5" disk}, is text. */
-    private boolean endsQuoted(long start, long end, boolean startsQuoted) {
+    private boolean endsQuoted(long start, long end, boolean startsQuoted, boolean isSpaced) {
         boolean quoted = startsQuoted;
         long closedAt = -2;
         byte before = '\n';
@@ -89,14 +93,23 @@ final class CsvCuts {
             // The JDK searches a string many bytes at a time.
             String bytes = new String(buffer, 0, count, StandardCharsets.ISO_8859_1);
             for (int i = bytes.indexOf('"'); i >= 0; i = bytes.indexOf('"', i + 1)) {
-                byte last = i == 0 ? before : buffer[i - 1];
+                byte last = lastBefore(i, buffer, before, isSpaced);
                 closedAt = quoted ? passed + i : closedAt;
                 quoted = !quoted && (last == ',' || last == '\n' || last == '\r' || closedAt == passed + i - 1);
             }
-            before = buffer[count - 1];
+            before = lastBefore(count, buffer, before, isSpaced);
             passed += count;
         }
         return quoted;
+    }
+
+    /** @param earlier the answer for the buffer's start */
+    private static byte lastBefore(int index, byte[] buffer, byte earlier, boolean skipsSpaces) {
+        int at = index - 1;
+        while (skipsSpaces && at >= 0 && buffer[at] == ' ') {
+            at--;
+        }
+        return at < 0 ? earlier : buffer[at];
     }
 
     private static int read(InputStream in, byte[] buffer) {

@@ -34,16 +34,22 @@ final class CsvPieces implements Pieces {
         this.emptyRows = emptyRows;
         boolean isCompressed = FileFormat.isCompressed(path);
         try (FileChannel file = FileChannel.open(path)) {
-            for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends()) {
+            try (InputStream all = FileFormat.decompressed(path, new FileRange(file, 0, file.size()))) {
+                this.header = CsvRecords.fromStart(all, emptyRows).header();
+            }
+            for (long end : isCompressed ? List.of(file.size()) : new CsvCuts(file).ends(header.isSpaced())) {
                 extents.add(new Extent(end, (end - startOf(extents.size())) * (isCompressed ? USUAL_COMPRESSION : 1)));
             }
             try (InputStream first = bytesOf(file, 0)) {
-                this.header = CsvRecords.fromStart(first, emptyRows).header();
+                if (extents.size() > 1
+                        && CsvRecords.fromStart(first, emptyRows)
+                                .header()
+                                .names()
+                                .isEmpty()) {
+                    throw ErrorCode.MALFORMED.exception(
+                            "expected the names of the columns in the first line; found only blank lines");
+                }
             }
-        }
-        if (header.names().isEmpty() && extents.size() > 1) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected the names of the columns in the first line; found only blank lines");
         }
     }
 
