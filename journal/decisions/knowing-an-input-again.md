@@ -27,7 +27,8 @@ The old list stays in the note and shrinks as entries are added. Its digests can
 |---|---|
 | Refuse every unnamed ingest while another is abandoned | One crash would stop unrelated producers. Not built. |
 | Digest fitted values | A widened column would change the digests of an ingest that can go on. Not built. |
-| Fit only the samples, and note the path | Chosen. Both only lead to a refusal that names the rows. |
+| Note the path, and refuse any other input from there | Built first. `LostVotersLongIT` failed: a job that writes each batch to one file never ingested again after a fault. |
+| Fit only the samples, and search all of an input from the same path for them | Chosen. It misses an input in which all eight samples were changed or removed. |
 
 The same release reads partition values and spaced CSV differently, so an unchanged input would have looked new to a note of the earlier release. Samples are therefore also compared
 in the old spelling, and without the columns in which all of them are null.
@@ -37,4 +38,4 @@ in the old spelling, and without the columns in which all of them are null.
 - **A file beyond the last 20,000 is loaded again.** The entries could go to the file store's board in chunks that the note names. That was designed and not built:
   a chunk that is lost, or left behind in a detached store, would stop every load of the table.
 - **An equal file that is named alone is skipped.** Nothing tells it from the same file under a new name.
-- **A failed ingest that is repeated from a pipe, with other rows first, doubles rows.** Its first batch is that of any new input.
+- **A failed ingest that is repeated from a pipe or another path, with other rows first, doubles rows.** Its first batch is that of any new input.

@@ -8,8 +8,8 @@ Found by an independent test of loads and ingests.
 
 **Cause.** An input was known only by the text of its first batch.
 
-**Fix.** [Samples are of fitted values, and the note has the input's path](../../decisions/knowing-an-input-again.md). Other rows from that path are refused until the ingest is finished or given up.
+**Fix.** [Samples are of fitted values, and the note has the input's path](../../decisions/knowing-an-input-again.md). A differing input from that path is searched to its end for the samples, and refused if it has one.
 
 **Test.** `RepeatedInputsIT.anIngestOfADirectoryWhoseMendedFileSortsFirstIsRefused` and `anIngestIsRecognisedInAnotherSpelling`.
 
-**Cost.** It takes format level 14. A job that reuses a file's name for new rows after a failure needs `--forget` or `--id`.
+**Cost.** It takes format level 14. While such a note is left, each input from its path is read twice.

@@ -174,7 +174,11 @@ class RepeatedInputsIT extends LoadedTables {
         export("in/a.parquet", "SELECT range AS id FROM range(50000, 100000)", "FORMAT parquet");
 
         assertThat(run("ingest", table, in).err()).contains("up to row 50000", "--forget");
-        run("ingest", table, write("other.csv", "id\n-1\n")).text();
+
+        // A job's next rows may come from the same place.
+        Files.delete(in.resolve("b.parquet"));
+        export("in/a.parquet", "SELECT -1 AS id", "FORMAT parquet");
+        run("ingest", table, in).text();
         assertThat(sql(COUNTS)).containsExactly("50001,50001");
     }
 

@@ -13,6 +13,7 @@ import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Batches;
 import io.fedcat.workers.ingest.ResumableIngest;
+import io.fedcat.workers.ingest.StoredInput;
 import io.fedcat.workers.input.FileFormat;
 import io.fedcat.workers.input.FileRows;
 import io.fedcat.workers.input.FoundFile;
@@ -95,8 +96,10 @@ public final class IngestCommand extends StoreCommand {
                 path -> format == null ? FileFormat.byName(path).orElse(otherwise) : format;
         if (isStored(file)) {
             List<FoundFile> files = InputPaths.filesOf(List.of(file), schema, Integer.MAX_VALUE);
-            try (FileRows rows = new FileRows(files, formats, emptyRows.chosen, schema)) {
-                ingest(context, file.toRealPath(), () -> rows);
+            StoredInput stored =
+                    new StoredInput(file.toRealPath(), () -> new FileRows(files, formats, emptyRows.chosen, schema));
+            try (FileRows rows = stored.opener().open()) {
+                ingest(context, stored, () -> rows);
             }
         } else if (formats.apply(file) != FileFormat.PARQUET) {
             try (InputStream input = FileFormat.decompressed(file, open(file))) {
@@ -118,7 +121,7 @@ public final class IngestCommand extends StoreCommand {
         }
     }
 
-    private void ingest(WorkerContext context, @Nullable Path from, Supplier<Iterator<Map<String, ?>>> input) {
+    private void ingest(WorkerContext context, @Nullable StoredInput from, Supplier<Iterator<Map<String, ?>>> input) {
         Table now = now();
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
         ResumableIngest ingest =

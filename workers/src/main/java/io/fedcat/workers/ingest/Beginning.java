@@ -25,9 +25,7 @@ record Beginning(
         Samples samples,
         @Omittable @Nullable String path) {
     /** Whether its input was that one, lay in it or held it. */
-    boolean isFrom(@Nullable Path other) {
-        return path != null
-                && other != null
-                && ((path + "/").startsWith(other + "/") || (other + "/").startsWith(path + "/"));
+    boolean isFrom(Path other) {
+        return path != null && ((path + "/").startsWith(other + "/") || (other + "/").startsWith(path + "/"));
     }
 }

@@ -7,7 +7,6 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.TableClient;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +38,12 @@ public final class ResumableIngest {
     /**
      * @param name of the note. Without one, the note is found by the input's first batch.
      * @param forget the id of a note to give up first
-     * @param path the input's file or directory, without links. While an ingest from there is unfinished, other rows from there are refused.
+     * @param stored the input, if it can be read twice. All of it is then searched for the rows of an unfinished ingest from its path.
      */
     public record Options(
             @Nullable String name,
             @Nullable String forget,
-            @Nullable Path path) {
+            @Nullable StoredInput stored) {
         public static final Options NONE = new Options(null, null);
 
         /** For an input that is no file. */

@@ -61,8 +61,14 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
             this.columnsById = schema.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
         }
 
-        /** Whether at least half of the samples are rows of the batch, in all the columns that still exist and that they have values for. */
+        /** Whether at least half of the samples are rows of the batch. */
         boolean isSimilarTo(Samples samples) {
+            long found = countOf(samples);
+            return found > 0 && 2 * found >= samples.rows.size();
+        }
+
+        /** How many are rows of the batch, in all the columns that still exist and that they have values for. */
+        long countOf(Samples samples) {
             List<List<Integer>> whole = samples.rows.stream()
                     .filter(row -> row.size() == samples.columns.size())
                     .toList();
@@ -75,7 +81,7 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
                     .toList();
             List<Integer> places = filled.isEmpty() ? existing : filled;
             if (places.isEmpty()) {
-                return false;
+                return 0;
             }
             Set<Long> present = rowsByColumns.computeIfAbsent(
                     places.stream()
@@ -83,11 +89,10 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
                             .map(columnsById::get)
                             .toList(),
                     this::rowsIn);
-            long found = whole.stream()
+            return whole.stream()
                     .filter(row -> present.contains(
                             combined(places.stream().map(row::get).toList())))
                     .count();
-            return found > 0 && 2 * found >= samples.rows.size();
         }
 
         private Set<Long> rowsIn(List<Column> columns) {

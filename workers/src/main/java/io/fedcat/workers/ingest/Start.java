@@ -8,7 +8,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,12 +31,13 @@ final class Start {
     private final WorkerContext context;
     private final String source;
     private final @Nullable String name;
-    private final @Nullable Path path;
+    private final @Nullable StoredInput stored;
     private final Input input;
     private final long startedAtNanos;
     private final Table table;
     private final Samples.Comparison comparison;
     private final Copies copies;
+    private Set<Samples> foundInInput = Set.of();
 
     /** @param input with its first batch read */
     Start(WorkerContext context, String source, ResumableIngest.Options options, Input input, long startedAtNanos) {
@@ -45,7 +45,7 @@ final class Start {
         this.context = context;
         this.source = source;
         this.name = options.name();
-        this.path = options.path();
+        this.stored = options.stored();
         this.input = input;
         this.table = new TableClient(context).table();
         this.comparison = new Samples.Comparison(input.batch(), table.schema());
@@ -71,12 +71,10 @@ final class Start {
         if (same != null && !same.says().wroteNothing()) {
             return same;
         }
+        foundInInput = searchInput(notes);
         // From here on the run always has a note, which its replacement would take over.
         HeldNote own = begin(notes, same == null ? freeNote(notes) : same.note(), forget);
-        for (HeldNote similar : abandoned(
-                notes,
-                says -> !isSame(says.beginning())
-                        && isSimilar(says.beginning(), says.target().source()))) {
+        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held))) {
             try {
                 HeldNote settled = takeOver(similar, notes);
                 if (!settled.says().wroteNothing()) {
@@ -105,11 +103,28 @@ final class Start {
                 : earlier.id().equals(name);
     }
 
-    /** The same command may bring the same rows in another order, as when a mended file has a new name. */
-    private boolean isSimilar(Beginning earlier, String itsSource) {
+    private boolean isSimilar(Beginning earlier) {
         return name == null
                 && !earlier.named()
-                && ((earlier.isFrom(path) && itsSource.equals(source)) || comparison.isSimilarTo(earlier.samples()));
+                && (foundInInput.contains(earlier.samples()) || comparison.isSimilarTo(earlier.samples()));
+    }
+
+    /** A path may hold a job's next rows, or the same ones in another order, as when a mended file has a new name. */
+    private Set<Samples> searchInput(IngestNotes notes) {
+        StoredInput whole = stored;
+        if (name != null || whole == null) {
+            return Set.of();
+        }
+        List<Samples> sought = Stream.concat(
+                        notes.all().stream()
+                                .map(HeldNote::says)
+                                .filter(says -> !says.wroteNothing())
+                                .map(IngestNote::beginning),
+                        copies.read().stream().map(Copies.Copy::beginning))
+                .filter(earlier -> !earlier.named() && !isSame(earlier) && earlier.isFrom(whole.path()))
+                .map(Beginning::samples)
+                .toList();
+        return sought.isEmpty() ? Set.of() : whole.sharingRows(sought, input.skipped(), table.schema());
     }
 
     private HeldNote takeOver(HeldNote earlier, IngestNotes notes) {
@@ -140,9 +155,10 @@ final class Start {
      * Watches notes for as long as a claim lasts, and returns those whose runs show no sign of life. A run that is alive is
      * another job's, and no earlier attempt of this one.
      */
-    private List<HeldNote> abandoned(IngestNotes notes, Predicate<IngestNote> which) {
-        List<HeldNote> watched =
-                notes.all().stream().filter(held -> which.test(held.says())).toList();
+    private List<HeldNote> abandoned(IngestNotes notes, Predicate<Beginning> which) {
+        List<HeldNote> watched = notes.all().stream()
+                .filter(held -> which.test(held.says().beginning()))
+                .toList();
         Patience patience = new Patience(context.claimTtl());
         while (!watched.isEmpty() && patience.pause()) {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
@@ -193,7 +209,7 @@ final class Start {
         for (Copies.Copy copy : copies.read()) {
             Beginning earlier = copy.beginning();
             boolean restored = earlier.restoredAt() != notes.restoredAt();
-            if ((restored || copy.tableId() != table.id()) && (isSame(earlier) || isSimilar(earlier, source))) {
+            if ((restored || copy.tableId() != table.id()) && (isSame(earlier) || isSimilar(earlier))) {
                 showAllRowsOf(earlier.id(), source, null);
                 throw Refusals.allInDoubt(earlier, restored ? Refusals.RESTORED : Refusals.CREATED_AGAIN);
             }
@@ -212,7 +228,7 @@ final class Start {
                 id.equals(forgotten),
                 input.digests(),
                 Samples.of(input.batch(), table.schema(), isLevel14 ? Samples.Spelling.FITTED : Samples.Spelling.GIVEN),
-                isLevel14 && path != null ? path.toString() : null);
+                isLevel14 && stored != null ? stored.path().toString() : null);
         IngestNote says = new IngestNote(
                 beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
         return new HeldNote(note.begin(says, startedAtNanos), says);
