@@ -1,13 +1,15 @@
-# The check passes a log that the old catalog still writes
+# `backup check` missed a living catalog's ingests into the log
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/67.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/67.
 
-Found by an independent test of the operator's tools, at 30b91500.
+**Found by** a second independent test of the operator's tools.
 
-**How it showed.** A backup is restored beside its living catalog, which goes on ingesting into the table's log 12 s after the restore. 'backup check' passes the table and takes its stores over, so the living catalog's statements and movers fail. An ingest into the row store does hold the table back.
+**How it showed.** A restored copy passed its check, and shut the living catalog out of its stores.
 
-**The cause.** Rivals.stillAtWork goes by Store.traces, which a log does not give, though each ingested record has a stamp of its catalog and schema. So a busy catalog looks idle until its next hand-off.
+**Cause.** Only row and file stores were asked for recent writes.
 
-**The fix.** None has been tried.
+**Fix.** It also looks for records that an ingest has stamped for this table since the restore. An idle catalog still leaves no trace.
 
-**The test.** `harness/known-issues/recovery/67-check-passes-a-log-that-the-old-catalog-still-writes.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.anIngestIntoTheLogAfterTheRestoreShowsThatTheOldCatalogLives`.
+
+**Cost.** None.

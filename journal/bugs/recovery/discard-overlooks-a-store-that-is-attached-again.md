@@ -1,13 +1,15 @@
-# A discard overlooks a store that is attached again
+# A discard overlooked a store that was attached again
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/68.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/68.
 
-Found by an independent test of the operator's tools, at 30b91500.
+**Found by** a second independent test of the operator's tools.
 
-**How it showed.** A row store is attached and written after a backup. After the restore it is attached again, as the guide says. The export finds its confirmed rows, but 'backup discard' says 'Nothing is kept', and with --yes succeeds without a number. An operator who asks it which tables need an export misses the rows.
+**How it showed.** It said that nothing was kept, though the export had rows.
 
-**The cause.** 'table attach' does not take the store over; only a later writer or collector does. Store.kept goes by the takeover's marks, while readKept also goes by the table's restoredAt. TableRecovery.discard compares nothing if the list is empty.
+**Cause.** Only a later writer or collector took such a store over.
 
-**The fix.** None has been tried.
+**Fix.** The discard does so first, which erases nothing.
 
-**The test.** `harness/known-issues/recovery/68-discard-overlooks-a-store-that-is-attached-again.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.aDiscardCountsTheRowsOfAStoreThatWasAttachedAgain`.
+
+**Cost.** None.

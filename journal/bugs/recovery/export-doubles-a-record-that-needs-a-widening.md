@@ -1,13 +1,15 @@
-# An export doubles a record that needs a widening
+# The export doubled a record that waited for a widening
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/63.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/63.
 
-Found by an independent test of the operator's tools, at 30b91500.
+**Found by** a second independent test of the operator's tools.
 
-**How it showed.** A column of a table without a key is widened after a backup, and the log takes a wider value. After the restore the export calls that row missing. The ingest stops and names the column, as the guide says. Once it is widened again the ingest succeeds, the log's own record is published too, and the row shows twice.
+**How it showed.** The row was ingested from `missing`, and then published from the log as well.
 
-**The cause.** ShownRows.read skips a record that does not fit the restored schema, though it is still in the log and will be published. KeptRecords.readOfLostSchemas does give it, so Comparison.judge calls it missing.
+**Cause.** A record that did not fit the restored schema counted as not in the log.
 
-**The fix.** None has been tried.
+**Fix.** Its copies go to `other`.
 
-**The test.** `harness/known-issues/recovery/63-export-doubles-a-record-that-needs-a-widening.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.aRecordThatWaitsForAWideningIsNotMissing`.
+
+**Cost.** None.

@@ -1,13 +1,15 @@
-# An export undoes a correction to null
+# The export undid a correction to null
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/60.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/60.
 
-Found by an independent test of the operator's tools, at 30b91500.
+**Found by** a second independent test of the operator's tools.
 
-**How it showed.** After a backup, a column is added, a row is ingested into the row store, and a correction sets that column to null. After the restore, the export's 'missing' has the value that was corrected away. The confirmed version is in no directory, and the discard does not count it.
+**How it showed.** `missing` had the value that had been corrected away, and the confirmed version was nowhere.
 
-**The cause.** ExportColumns.valuesOf leaves out the nulls of fields that the table does not map, as for any later column or dropped table. The older version then covers the newer (RowCopy.covers), and takes its place in Comparison.distinct.
+**Cause.** A null in a column that the table had lost counted as no such column, so the older version covered the newer.
 
-**The fix.** None has been tried.
+**Fix.** Such a null is a value. A column with only nulls is still left out of the files.
 
-**The test.** `harness/known-issues/recovery/60-export-undoes-a-correction-to-null.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.aLostColumnsCorrectionToNullIsTheNewestVersion`.
+
+**Cost.** None.

@@ -1,13 +1,15 @@
-# Relocating a restored log loses its later records
+# A relocation left a log's unpublished records behind
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/62.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/62.
 
-Found by an independent test of the operator's tools, at 30b91500.
+**Found by** a second independent test of the operator's tools.
 
-**How it showed.** A log takes confirmed rows after a backup, and the backup is restored. Before a publisher has run, as the guide has it for a store that has moved, the log is relocated to a copy that lacks those rows. The command succeeds. The rows never show, the export is empty, and the discard says that nothing is kept.
+**How it showed.** After a restore, a log was relocated to an older copy. Its confirmed later rows never showed.
 
-**The cause.** RelocationCheck.require reads only the published range of a log. It compares neither the two logs' ends nor their keep marks, and wasSalvaged leaves logs out. So any record that is not yet published stays behind.
+**Cause.** The check read only what was published.
 
-**The fix.** None has been tried.
+**Fix.** It also compares the ends of a local log and its copy.
 
-**The test.** `harness/known-issues/recovery/62-relocating-a-restored-log-loses-its-later-records.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `RelocationIT.aLogIsNotRelocatedWithoutItsUnpublishedRecords`.
+
+**Cost.** None.
