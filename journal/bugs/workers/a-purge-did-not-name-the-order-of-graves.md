@@ -1,6 +1,6 @@
 # A purge did not say that remembered deletes keep their order
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: leads/11.
+Date: 2027-01-09. Area: workers. Status: open. Ids: leads/11, leads/85.
 
 **Found by** an independent test of earlier leads.
 
@@ -10,6 +10,6 @@ Date: 2027-01-09. Area: workers. Status: open. Ids: leads/11.
 
 **Fix.** The report and the guide name it. The value is not erased, since a replay would then bring the row back.
 
-**Test.** None.
+**Test.** `harness/known-issues/leads/85-a-grave-keeps-a-purged-rows-order.py`.
 
 **Cost.** None.

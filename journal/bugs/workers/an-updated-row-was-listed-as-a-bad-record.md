@@ -1,14 +1,15 @@
 # An updated row was listed as a bad record
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: rows/46.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: rows/46.
 
-Found by an independent test of the catalog and its workers, at 30b91500.
+**Found by** a second independent test of rows.
 
-**How it shows.** A screening publisher is killed, and its bad record later becomes a row; once that row is updated or deleted, `bad-records` lists it, so ingesting the list
-doubles or revives it.
+**How it showed.** A publisher was killed after it had set a record aside. The record later became a row. Once that row died, `bad-records` listed it, so ingesting the list doubled or revived it.
 
-**Cause.** `KeptBadRecords` takes a record of any file for set aside if its origin is dead, whatever killed it. This was read from the code.
+**Cause.** Any death of its origin counted as proof that the record had been set aside.
 
-**Fix.** None was tried. Record which file's commit was saved, or count only the deaths that set a record aside.
+**Fix.** A publisher's files say so in their names, and only the deaths that publishers have saved count for them.
 
-**Test.** `harness/known-issues/rows/46-an-updated-row-is-listed-as-a-bad-record.py`.
+**Test.** `BadRecordsIT.aKilledPublishersRecordThatBecameARowIsNotListedOnceItDies`.
+
+**Cost.** None.

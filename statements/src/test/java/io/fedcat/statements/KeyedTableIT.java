@@ -361,9 +361,11 @@ class KeyedTableIT extends KeyedTables {
         try (Stream<Path> segments = Files.list(dir.resolve("log/lane-0"));
                 Stream<Path> files = Files.walk(dir.resolve("files"))) {
             Files.delete(segments.sorted().findFirst().orElseThrow());
-            Files.delete(files.filter(file -> file.toString().endsWith(".dead"))
+            Path lost = files.filter(file -> file.toString().endsWith(".dead"))
                     .findAny()
-                    .orElseThrow());
+                    .orElseThrow();
+            Files.delete(lost);
+            Files.delete(lost.resolveSibling("../twins/" + lost.getFileName() + ".twin"));
         }
 
         assertThatThrownBy(new TableSalvager(context(), null)::salvage)
@@ -436,8 +438,9 @@ class KeyedTableIT extends KeyedTables {
 
     private void lose(String ending) throws IOException {
         try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(ending)).toList()) {
+            for (Path file : files.filter(
+                            path -> path.toString().replace(".twin", "").endsWith(ending))
+                    .toList()) {
                 Files.delete(file);
             }
         }

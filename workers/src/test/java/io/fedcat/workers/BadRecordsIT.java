@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
@@ -107,9 +109,9 @@ class BadRecordsIT extends OnOneTable {
         shipments.ingest(LOG, 20);
         try (Stream<Path> files =
                 Files.walk(Path.of(shipments.table().source(FILES).location()))) {
-            assertThat(files.filter(file -> file.toString().endsWith(".dead"))
+            assertThat(files.filter(file -> file.toString().contains(".dead"))
                             .map(file -> file.toFile().delete()))
-                    .containsExactly(true);
+                    .containsExactly(true, true);
         }
 
         try (Stores forgetful = new Stores()) {
@@ -202,6 +204,32 @@ class BadRecordsIT extends OnOneTable {
                         1,
                         List.of(LaneRange.of(0, 0, BAD.size()))))
                 .isPresent();
+    }
+
+    @Test
+    void aKilledPublishersRecordThatBecameARowIsNotListedOnceItDies() {
+        Sweep.run(shipments.context("operator"));
+        append(List.of("{\"id\": 2, \"weight\": 1099511627776}"));
+        WorkerContext dying = shipments.context("publisher", event -> {
+            if (event.step() == Step.STAGED) {
+                throw new IllegalStateException("killed");
+            }
+        });
+        try (Publisher publisher = new Publisher(dying, LOG, Duration.ZERO)) {
+            assertThatThrownBy(publisher::round).hasMessageContaining("killed");
+        }
+        shipments.alter(new SchemaEdit.Widen("weight", ColumnType.parse("long")));
+        shipments.ingest(LOG, 1);
+        new TableCorrector(shipments.context("editor"), null).apply(List.of(Correction.deletion(Map.of("id", 2L))));
+
+        Table table = shipments.table();
+        assertThat(shipments
+                        .stores()
+                        .files(table, table.source(FILES))
+                        .badRecords()
+                        .names())
+                .hasSize(1);
+        assertThat(valuesOf(new KeptBadRecords(shipments.context("operator")))).isEmpty();
     }
 
     private void append(List<String> values) {

@@ -229,6 +229,7 @@ class EditorIT extends OnOneTable {
         Path lost =
                 ownDirectory().resolve("metadata/" + table.edits().dead().get(1).path());
         Path copy = Files.move(lost, dir.resolve("copy"));
+        Files.delete(ownDirectory().resolve("twins/" + lost.getFileName() + ".twin"));
 
         try (Stores fresh = new Stores()) {
             assertThatThrownBy(() -> TableScan.of(table).rows(fresh).toList()).isInstanceOf(MissingDataException.class);
@@ -260,7 +261,7 @@ class EditorIT extends OnOneTable {
     void whatIsLeftIsExportedIfDataIsLostWithADeadFile() throws IOException {
         correct(List.of(deletion(201)));
         Edits edits = shipments.table().edits();
-        for (Path file : ownFiles("dead|parquet")) {
+        for (Path file : ownFiles("dead|twin|parquet")) {
             Files.delete(file);
         }
 
@@ -319,7 +320,7 @@ class EditorIT extends OnOneTable {
         insert.add(Arrays.asList(999L, "new", 1));
         // This process then remembers the dead file.
         shipments.assertExact();
-        for (Path file : ownFiles("dead")) {
+        for (Path file : ownFiles("dead|twin")) {
             Files.delete(file);
         }
         assertThatThrownBy(() -> new Editor(shipments.context("editor")).apply(insert::build))

@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
@@ -214,6 +216,47 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
     private void load(Path file, @Nullable String again) throws IOException {
         new Load(shipments.context("load"), new Load.Options(null, again, List.of(), 1 << 20))
                 .run(List.of(file), done -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableOutlivesOneCopyOfItsDeadFile(boolean isLost) throws IOException {
+        insert("old", 1, 2, 3, 4);
+        delete(2);
+        awaitHorizon();
+        shipments.collect();
+        Path file = Volumes.filesIn(dir, "[.]dead$").get(0);
+        if (isLost) {
+            Files.delete(file);
+        } else {
+            Files.writeString(file, "damaged");
+        }
+        try (Stores fresh = new Stores()) {
+            assertThat(TableScan.of(shipments.table()).rows(fresh).toList()).hasSize(3);
+        }
+
+        delete(3);
+        awaitHorizon();
+        shipments.collect();
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(1L, 4L);
+        assertThat(Volumes.filesIn(dir, "[.]dead"))
+                .as("the new file and its twin")
+                .hasSize(2);
+    }
+
+    @Test
+    void aCollectorGivesReceiptsToTheBadRecordsOfAnEarlierRelease() throws IOException {
+        Sweep.run(shipments.context("operator"));
+        append("not JSON");
+        shipments.ingest(LOG, 1);
+        deleteAll("/metadata/bad-records-");
+        shipments.collect();
+        deleteAll("/bad-records/");
+
+        assertThat(Verifier.verify(shipments.stores(), shipments.table()).findings())
+                .singleElement()
+                .asString()
+                .contains("bad records");
     }
 
     @Test

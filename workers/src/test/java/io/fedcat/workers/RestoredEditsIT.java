@@ -95,6 +95,7 @@ class RestoredEditsIT extends OnOwnCatalog {
         backUp();
         delete(1);
         Path file = Volumes.filesIn(dir, "[.]dead$").get(0);
+        Files.delete(Volumes.filesIn(dir, "[.]twin$").get(0));
         if (isLost) {
             Files.delete(file);
         } else {
@@ -154,6 +155,20 @@ class RestoredEditsIT extends OnOwnCatalog {
         restoreAndCheck();
 
         assertThat(rows(export(), "deleted")).containsExactly("0 loaded 0");
+    }
+
+    @Test
+    void aRowThatARememberedDeleteWouldRefuseIsNotOfferedForAnIngest() {
+        makeKeyed("weight");
+        insert("old", 1, 2);
+        delete(2);
+        backUp();
+        insert("again", 2, 3);
+        restoreAndCheck();
+
+        Exported exported = export();
+        assertThat(rows(exported, "missing")).containsExactly("3 again");
+        assertThat(rows(exported, "other")).containsExactly("2 again");
     }
 
     private static List<String> rows(Exported exported, String verdict) {

@@ -129,6 +129,24 @@ public record Edit(
                 before.setAside() + (screened == null ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
     }
 
+    public Edit withDead(DeadFile file) {
+        return new Edit(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                file,
+                manifest,
+                rows,
+                reset,
+                screened,
+                graves,
+                author);
+    }
+
     public Edit resetting() {
         return new Edit(
                 table,

@@ -29,7 +29,7 @@ public record DeadFile(String path, long origins) {
         }
     };
 
-    /** In the name of a file that a screening publisher wrote. */
+    /** In the name of a file of bad records' origins. */
     public static final String SCREENED = ".screened";
 
     /** Only publishers absorb such a file, and they absorb no other. So they and other edits never refuse each other. */

@@ -2,8 +2,8 @@ package io.fedcat.workers.bad;
 
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.dead.DeadSet;
@@ -28,6 +28,10 @@ public final class KeptBadRecords {
     private final Set<Long> liveTokens;
     private final Table table;
     private final Predicate<Origin> wasSaved;
+
+    /** A record that a killed publisher had set aside may have become a row, and then have died as one. */
+    private final Predicate<Origin> wasScreened;
+
     private @Nullable String doubt;
     private final BadRecordFiles files;
     private final List<String> names;
@@ -45,7 +49,9 @@ public final class KeptBadRecords {
         this.names = files.names();
         this.liveTokens = catalog.claims().stream().map(Claim::token).collect(Collectors.toSet());
         this.table = catalog.table();
-        this.wasSaved = savedAmong(context.stores());
+        this.wasSaved = deadIn(table.edits().ofOrigins());
+        this.wasScreened = deadIn(
+                table.edits().ofOrigins().stream().filter(DeadFile::wasScreened).toList());
     }
 
     /** Why the records may include some that were published as rows after all. */
@@ -76,7 +82,7 @@ public final class KeptBadRecords {
                 continue;
             }
             List<BadRecord> saved = all.stream()
-                    .filter(record -> wasSaved.test(record.origin()))
+                    .filter(record -> (name.contains(DeadFile.SCREENED) ? wasScreened : wasSaved).test(record.origin()))
                     .toList();
             for (BadRecord record : saved) {
                 if (seen.add(record.origin())) {
@@ -101,9 +107,9 @@ public final class KeptBadRecords {
     }
 
     /** The records have no other copy, so a lost dead file must not hide them. */
-    private Predicate<Origin> savedAmong(Stores stores) {
+    private Predicate<Origin> deadIn(List<DeadFile> deadFiles) {
         try {
-            return stores.deadRows().of(table)::contains;
+            return context.stores().deadRows().of(table, deadFiles)::contains;
         } catch (MissingDataException e) {
             doubt = e.getMessage();
             return origin -> true;

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.bad.BadRecord;
+import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.bad.RawRecord;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
@@ -32,6 +33,7 @@ public final class SettingAside implements Undecodable {
     private final Table table;
     private final String log;
     private final long token;
+    private final boolean isScreening;
     private final DeadSet.Builder origins = new DeadSet.Builder();
     private final Queue<String> written = new ConcurrentLinkedQueue<>();
     private ByteWriter waiting = new ByteWriter();
@@ -44,6 +46,16 @@ public final class SettingAside implements Undecodable {
 
     /** @param token of the claim under which the commit will be made */
     public SettingAside(Stores stores, Table table, String log, long token) {
+        this(stores, table, log, token, false);
+    }
+
+    /** For a commit that kills them by a screening edit. */
+    public static SettingAside screening(Stores stores, Table table, String log, long token) {
+        return new SettingAside(stores, table, log, token, true);
+    }
+
+    private SettingAside(Stores stores, Table table, String log, long token, boolean isScreening) {
+        this.isScreening = isScreening;
         this.stores = stores;
         this.table = table;
         this.log = log;
@@ -85,7 +97,7 @@ public final class SettingAside implements Undecodable {
         DeadSet all = save();
         DeadSet wanted = all.inLanes(lanes);
         if (wanted.size() < all.size()) {
-            SettingAside again = new SettingAside(stores, table, log, token);
+            SettingAside again = new SettingAside(stores, table, log, token, isScreening);
             written.stream()
                     .flatMap(name -> store().badRecords().read(name).stream())
                     .filter(record -> wanted.contains(record.origin()))
@@ -127,7 +139,12 @@ public final class SettingAside implements Undecodable {
             // A salvage sets records aside even if a dead file is lost.
             store().requireSameStore(home.files().with(Edits.NONE));
         }
-        written.add(store().badRecords().write(token, full.count, full.records.toArray()));
+        BadRecordFiles files = store().badRecords();
+        byte[] records = full.records.toArray();
+        written.add(
+                isScreening
+                        ? files.writeScreened(token, full.count, records)
+                        : files.write(token, full.count, records));
         unwritten.addAndGet(-full.count);
     }
 

@@ -46,7 +46,7 @@ public final class Sweep {
         Table table = staged.table();
         Source log = table.source(name);
         DeadSet dead = stores.deadRows().of(table);
-        SettingAside bad = new SettingAside(stores, table, name, turn.token());
+        SettingAside bad = SettingAside.screening(stores, table, name, turn.token());
         Projection columns = Projection.all(table, log)
                 .asking((lane, position, why, raw) ->
                         dead.contains(new Origin(name, lane, position)) || bad.passesOver(lane, position, why, raw));
@@ -59,7 +59,7 @@ public final class Sweep {
         }
         DeadSet killed = bad.save();
         if (!killed.isEmpty()) {
-            Edit edit = staged.killing(killed);
+            Edit edit = staged.settingAside(killed);
             turn.commit(List.of(edit), killed.size(), killed.size() + " bad records")
                     .ifPresent(refusal -> {
                         bad.abandon();

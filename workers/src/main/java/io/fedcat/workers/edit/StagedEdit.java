@@ -65,6 +65,13 @@ public final class StagedEdit {
         return table;
     }
 
+    /** As {@link #killing}, for bad records. Their file {@linkplain DeadFile#wasScreened counts as screened}, so publishers absorb it. */
+    public Edit settingAside(DeadSet records) {
+        Source home = table.editStore().orElseThrow();
+        DeadFile dead = stores.files(table, home).deadFiles().writeScreened(token, records);
+        return killing(DeadSet.NONE).withDead(dead);
+    }
+
     /** @param killed none of which is dead in the table */
     public Edit killing(DeadSet killed) {
         return of(killed, Optional.empty(), 0, Graves.of(table.schema()));

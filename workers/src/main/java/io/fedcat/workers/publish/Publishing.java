@@ -287,7 +287,7 @@ final class Publishing implements AutoCloseable {
         }
         Decoding.Screen screen = log.setsAside()
                 ? new Decoding.Screen(
-                        new SettingAside(context.stores(), table, source, turn.token()),
+                        SettingAside.screening(context.stores(), table, source, turn.token()),
                         new ConcurrentHashMap<>(),
                         turn::noteProgress)
                 : null;

@@ -98,7 +98,7 @@ final class Resolver {
         }
         try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
             LogTail tail = context.stores().log(table, log).tailInStep(log.lanes(), lanes, memory.bytes());
-            SettingAside bad = new SettingAside(context.stores(), table, log.name(), turn.token());
+            SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
             Refusals refusals = new Refusals(log, bad);
             NewChanges changes = new NewChanges(tail, ChangeRecords.of(table, log), refusals, memory);
             lanes.forEach(stops::remove);

@@ -47,7 +47,7 @@ public final class Screening {
         Source home = table.editStore().orElseThrow();
         // The salvage has looked at the store, and may be giving up the very files by which others know it.
         Table withoutFiles = table.with(home.with(home.files().with(null, List.of())));
-        SettingAside bad = new SettingAside(context.stores(), withoutFiles, log.name(), token);
+        SettingAside bad = SettingAside.screening(context.stores(), withoutFiles, log.name(), token);
         Projection columns = Projection.all(table, log).asking(bad);
         for (LaneRange range : ranges) {
             try (BatchReader rows = context.stores().log(table, log).batches(range, columns)) {

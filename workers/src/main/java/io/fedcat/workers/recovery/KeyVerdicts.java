@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyVerdicts {
     private final Comparison comparison;
     private final boolean isKeyed;
-    private final Predicate<RowCopy> mayBeDeletedByARecord;
+
+    private final Predicate<RowCopy> meetsADelete;
     private @Nullable RowCopy first;
 
     /** Whether the key has a row that may have taken the place of those that died. */
@@ -27,7 +28,7 @@ final class KeyVerdicts {
     KeyVerdicts(Comparison comparison, Stores stores, Table table) {
         this.comparison = comparison;
         this.isKeyed = table.keyed();
-        this.mayBeDeletedByARecord = isKeyed ? deletesInLog(comparison, stores, table) : copy -> false;
+        this.meetsADelete = isKeyed ? deletesOf(comparison, stores, table) : copy -> false;
     }
 
     /** Takes the copies, grouped by key, in {@link RowCopy#ORDER}. A row that the table shows gets no verdict. */
@@ -44,8 +45,7 @@ final class KeyVerdicts {
             return Optional.of(livesOn ? Verdict.OTHER : Verdict.DELETED);
         }
         livesOn = true;
-        return Optional.of(
-                isMissing(first, copy) && !mayBeDeletedByARecord.test(copy) ? Verdict.MISSING : Verdict.OTHER);
+        return Optional.of(isMissing(first, copy) && !meetsADelete.test(copy) ? Verdict.MISSING : Verdict.OTHER);
     }
 
     /**
@@ -64,10 +64,12 @@ final class KeyVerdicts {
     }
 
     /** A delete kills no origin if its key's row had been given up, or lost with a restore. */
-    private static Predicate<RowCopy> deletesInLog(Comparison comparison, Stores stores, Table table) {
+    private static Predicate<RowCopy> deletesOf(Comparison comparison, Stores stores, Table table) {
         LogDeletes deletes;
+        BuriedKeys buried;
         try {
             deletes = new LogDeletes(stores, table);
+            buried = new BuriedKeys(stores, table);
         } catch (StoreException e) {
             comparison
                     .unreadable()
@@ -76,8 +78,9 @@ final class KeyVerdicts {
                             "%s. So the rows that may be missing are in 'other'".formatted(e.getMessage()));
             return copy -> true;
         }
+        Predicate<Row> either = row -> deletes.mayHaveDeleted(row) || buried.wouldRefuse(row);
         List<Column> deciding = KeyReader.columnsOf(table.schema());
-        return copy -> deletes.mayHaveDeleted(Row.of(
+        return copy -> either.test(Row.of(
                 copy.origin(),
                 0,
                 deciding.stream()

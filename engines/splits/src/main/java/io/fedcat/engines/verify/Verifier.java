@@ -91,6 +91,7 @@ public final class Verifier {
                 .findings()
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
+        table.editStore().ifPresent(verifier::checkBadRecords);
         verifier.dead.forEach(verifier.census::sawDead);
         return verifier.census.conclude(stores, counts, salvaged);
     }
@@ -131,6 +132,16 @@ public final class Verifier {
             }
         } catch (StoreException e) {
             census.report(Kind.MISSING, 0, "the keys cannot be compared: " + e.getMessage());
+        }
+    }
+
+    private void checkBadRecords(Source home) {
+        try {
+            if (home.files().edits().any()) {
+                stores.files(scan.table(), home).badRecords().requireAll();
+            }
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(home.name(), e.getMessage()));
         }
     }
 

@@ -15,6 +15,9 @@ public interface BadRecordFiles {
      */
     String write(long token, int count, byte[] records);
 
+    /** The same, for records that a screening publisher kills. The name has {@link io.fedcat.model.table.DeadFile#SCREENED}. */
+    String writeScreened(long token, int count, byte[] records);
+
     List<String> names();
 
     /** Those that were written and never {@linkplain #delete deleted}, and that the store's listing lacks. Deleting one gives it up. */

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing is trimmed unless the same reading of the holds shows a {@link TrimPermit}.
  */
 public final class Holds {
+    public static final String FLOOR = "floor-";
+
     private static final String HOLD = "hold-";
 
     /** Begins the name of a hold whose writer knows of permits. */
@@ -573,7 +575,7 @@ public final class Holds {
     }
 
     private void post(Note note) {
-        post(note.isFloor() ? "floor-" : HOLD_SINCE_PERMITS, note);
+        post(note.isFloor() ? FLOOR : HOLD_SINCE_PERMITS, note);
     }
 
     void remove(Collection<String> names) {

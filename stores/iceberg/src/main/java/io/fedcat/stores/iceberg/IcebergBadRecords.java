@@ -1,6 +1,8 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,8 +32,17 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
 
     @Override
     public String write(long token, int count, byte[] records) {
+        return write(token, "", count, records);
+    }
+
+    @Override
+    public String writeScreened(long token, int count, byte[] records) {
+        return write(token, DeadFile.SCREENED, count, records);
+    }
+
+    private String write(long token, String kind, int count, byte[] records) {
         admit.accept(token);
-        String path = layout.newBadRecords(token, "-" + count + ".gz");
+        String path = layout.newBadRecords(token, kind + "-" + count + ".gz");
         try (OutputStream file = io.newOutputFile(path).createOrOverwrite();
                 OutputStream out = new QuickGzip(file)) {
             out.write(records);
@@ -64,6 +76,22 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
         return List.copyOf(lost);
     }
 
+    /** For the files of earlier releases. */
+    void addMissingReceipts(LongPredicate hasEnded) {
+        Set<String> lacking = new TreeSet<>(names());
+        lacking.removeIf(name -> FileToken.of(name).stream().noneMatch(hasEnded));
+        if (lacking.isEmpty()) {
+            return;
+        }
+        lacking.removeAll(receipts());
+        lacking.forEach(name -> EmptyFile.create(io, layout.inMetadata(RECEIPT + name)));
+        if (!lacking.isEmpty()) {
+            // Those were deleted meanwhile.
+            names().forEach(lacking::remove);
+            lacking.forEach(this::delete);
+        }
+    }
+
     private Set<String> receipts() {
         return new DataFileCensus(io, layout)
                 .namesIn(layout.metadataDirectory()).stream()
@@ -85,6 +113,8 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
         try {
             io.deleteFile(layout.metadataDirectory() + RECEIPT + name);
             io.deleteFile(layout.badRecords() + name);
+            // A collector may have added one in between.
+            io.deleteFile(layout.metadataDirectory() + RECEIPT + name);
         } catch (RuntimeException e) {
             throw new StoreException("could not delete " + layout.badRecords() + name, e);
         }

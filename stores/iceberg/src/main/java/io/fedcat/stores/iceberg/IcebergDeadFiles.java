@@ -18,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,9 +31,10 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .oID-ID.COUNT.crc32c-SUM.graves}, with the ids of their order's columns from format level 14 on. The catalog holds only their names. */
+/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .oID-ID.COUNT.crc32c-SUM.graves}, with the ids of their order's columns from format level 14 on. The catalog holds only their names. No row is known to be alive without them, so each has a twin, {@code twins/NAME.twin}, unless an earlier release wrote it. */
 record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements DeadFiles {
     private static final String ENDING = ".dead";
+    static final String TWIN = ".twin";
     private static final String GRAVES = ".graves";
     private static final Pattern COUNT_OF_GRAVES = Pattern.compile("\\.(\\d{1,9})\\.crc32c-");
 
@@ -75,8 +78,12 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action) {
-        read(pathOf(file), in -> {
-            Graves.read(in, orderColumns, action);
+        AtomicBoolean isBegun = new AtomicBoolean();
+        readEither(pathOf(file), () -> !isBegun.get(), in -> {
+            Graves.read(in, orderColumns, (key, grave) -> {
+                isBegun.setPlain(true);
+                action.accept(key, grave);
+            });
             requireChecksum(pathOf(file), GRAVES, in);
             return file;
         });
@@ -103,10 +110,12 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     private String write(long token, String infix, Contents contents, String ending) {
         admit.accept(token);
         String path = layout.newMetadataFile(token, infix + suffixOf(checksumOf(contents), ending));
-        try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
-            contents.writeTo(out);
-        } catch (IOException | RuntimeException e) {
-            throw new StoreException("could not write " + path, e);
+        for (String each : List.of(path, layout.newTwin(Layout.nameOf(path) + TWIN))) {
+            try (OutputStream out = io.newOutputFile(each).createOrOverwrite()) {
+                contents.writeTo(out);
+            } catch (IOException | RuntimeException e) {
+                throw new StoreException("could not write " + each, e);
+            }
         }
         return Layout.nameOf(path);
     }
@@ -126,7 +135,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     DeadSet read(String path) {
-        return read(path, in -> {
+        return readEither(path, () -> true, in -> {
             byte[] bytes = new HeapBudget(path).readAll(in);
             requireChecksum(path, ENDING, in);
             return DeadSet.decode(bytes);
@@ -146,6 +155,26 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private <T> T readEither(String path, BooleanSupplier mayBeginAgain, Decoder<T> decoder) {
+        try {
+            return read(path, decoder);
+        } catch (MissingDataException first) {
+            if (!mayBeginAgain.getAsBoolean()) {
+                throw first;
+            }
+            try {
+                return read(twinOf(path), decoder);
+            } catch (MissingDataException second) {
+                first.addSuppressed(second);
+                throw first;
+            }
+        }
+    }
+
+    String twinOf(String path) {
+        return layout.twins() + Layout.nameOf(path) + TWIN;
     }
 
     private <T> T read(String path, Decoder<T> decoder) {
@@ -169,7 +198,9 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     List<DeadFile> lost(Edits edits, DataFileCensus census) {
-        return edits.dead().stream().filter(file -> !census.has(pathOf(file))).toList();
+        return edits.dead().stream()
+                .filter(file -> !census.has(pathOf(file)) && !census.has(twinOf(file.path())))
+                .toList();
     }
 
     static boolean holdsOrigins(String name) {

@@ -20,7 +20,6 @@ import io.fedcat.stores.SmallFiles;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.attach.ExistingTable;
-import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.MovingFile;
 import io.fedcat.stores.dead.DeadFiles;
@@ -256,7 +255,11 @@ final class IcebergStore implements FileStore {
                 .forEach(this::requireExists);
         List<DeadFile> dead = bounds.edits().dead();
         if (!dead.isEmpty()) {
-            requireExists(deadFiles.pathOf(dead.get(dead.size() - 1)));
+            String newest = deadFiles.pathOf(dead.get(dead.size() - 1));
+            if (!attempt(
+                    "look into", () -> io.newInputFile(deadFiles.twinOf(newest)).exists())) {
+                requireExists(newest);
+            }
         }
     }
 
@@ -493,9 +496,11 @@ final class IcebergStore implements FileStore {
             return 0;
         }
         admit(retention.lastToken());
-        return attempt(
+        long freed = attempt(
                 "collect in",
                 () -> new Orphans(io, layout).delete(retention.lastToken(), retention::hasEnded, retained));
+        badRecords().addMissingReceipts(retention::hasEnded);
+        return freed;
     }
 
     @Override
@@ -808,7 +813,7 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public BadRecordFiles badRecords() {
+    public IcebergBadRecords badRecords() {
         return new IcebergBadRecords(deadFiles.io(), deadFiles.layout(), deadFiles.admit());
     }
 }

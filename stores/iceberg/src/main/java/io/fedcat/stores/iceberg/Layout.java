@@ -71,7 +71,16 @@ final class Layout {
     }
 
     List<String> directories() {
-        return List.of(dataDirectory(), metadataDirectory());
+        return List.of(dataDirectory(), metadataDirectory(), twins());
+    }
+
+    String twins() {
+        return home + "/twins/";
+    }
+
+    String newTwin(String name) {
+        createIfLocal(twins());
+        return twins() + name;
     }
 
     String dataDirectory() {
@@ -218,7 +227,8 @@ final class Layout {
 
     private String pathToWrite(String directory, String name) {
         if (!created) {
-            directories().forEach(this::createIfLocal);
+            createIfLocal(dataDirectory());
+            createIfLocal(metadataDirectory());
             created = true;
         }
         return home + "/" + directory + "/" + name;

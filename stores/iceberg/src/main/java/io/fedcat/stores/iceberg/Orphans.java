@@ -55,7 +55,7 @@ final class Orphans {
         spare(retained);
         if (retained.isEmpty() && keptBelow > 0) {
             // They say which of the kept rows were deleted before the table was dropped.
-            suspects.keySet().removeIf(IcebergDeadFiles::holdsOrigins);
+            suspects.keySet().removeIf(name -> IcebergDeadFiles.holdsOrigins(name.replace(IcebergDeadFiles.TWIN, "")));
         }
         // A mover's manifest lists files that a snapshot's lists too, unless the source departed before they were
         // folded.
@@ -94,6 +94,7 @@ final class Orphans {
     private void spare(List<Retention.Store> retained) {
         for (Retention.Store store : retained) {
             store.deadFiles().forEach(this::spare);
+            store.deadFiles().forEach(path -> spare(path + IcebergDeadFiles.TWIN));
             // An attached snapshot lists no file of ours, and its owner may have expired it.
             store.snapshots().stream()
                     .filter(snapshot -> !snapshot.wasAttached())

@@ -63,7 +63,10 @@ final class LocalLog implements LogStore {
         this.identityFile = new IdentityFile(directory);
         this.errors = new LogErrors(tenancy);
         this.board = new DirectoryBoard(directory.resolve("holds"));
-        this.holds = new Holds(board, new DirectoryBoard(directory.resolve("roster")), tenancy.catalogId());
+        this.holds = new Holds(
+                new MirroredFloors(board, new DirectoryBoard(directory.resolve("floors"))),
+                new DirectoryBoard(directory.resolve("roster")),
+                tenancy.catalogId());
         this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
 
