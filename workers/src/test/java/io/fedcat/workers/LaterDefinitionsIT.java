@@ -13,12 +13,14 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.recovery.TableRecovery;
@@ -26,6 +28,7 @@ import io.fedcat.workers.turn.NoticedChanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -172,6 +175,29 @@ class LaterDefinitionsIT extends OnOwnCatalog {
                 .singleElement()
                 .asString()
                 .contains("'log' is still in use");
+    }
+
+    @Test
+    void aColumnThatTheSalvageOfAnOlderBackupErasedDoesNotReadAsNull() throws IOException {
+        shipments.ingest(ROWS, 1);
+        backUp();
+        Path older = Files.move(dir.resolve("backup"), dir.resolve("older"));
+        shipments.client().submit(new ReleaseBackup()).join().orThrow();
+        shipments.correct(Shipments.setStatus(0, "corrected"));
+        awaitHorizon();
+        shipments.collect();
+        backUp();
+        Path newer = Files.move(dir.resolve("backup"), dir.resolve("newer"));
+        Files.move(older, dir.resolve("backup"));
+        restore();
+        Exported.recovery(shipments).accept();
+        shipments.alter(new SchemaEdit.Drop("status"));
+        Exported.recovery(shipments).salvage(null).run(true);
+
+        Files.move(newer, dir.resolve("backup"), StandardCopyOption.REPLACE_EXISTING);
+        restore();
+
+        assertThatThrownBy(() -> shipments.scan(shipments.table())).hasMessageContaining("has been collected");
     }
 
     private long schemaId() {

@@ -67,12 +67,11 @@ public final class BackupCommand extends KeptRowsCommands {
         if (pin != null) {
             save(new TakePin("backup-" + Instant.now().toEpochMilli(), null, user(), pin.toMillis()));
         }
-        FormatLevel level = catalog().clock().join().level();
-        boolean recorded = !copy && level.has(FormatLevel.LEVEL_12);
+        boolean recorded = !copy && catalog().clock().join().level().has(FormatLevel.LEVEL_12);
         Backup.Outline backup = BackupFile.write(file, draft -> {
             if (recorded) {
                 save(RecordBackup.BEGINNING);
-            } else if (level.has(FormatLevel.LEVEL_14)) {
+            } else if (copy && catalog().clock().join().level().has(FormatLevel.LEVEL_14)) {
                 save(RecordBackup.COPY);
             }
             catalog().cluster().backup(draft).join();

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -43,15 +44,23 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
     public void note(long token, Edits shown) {
         Counts counts = Counts.of(shown);
         List<Note> earlier = sinceRestore();
-        if (earlier.stream().anyMatch(note -> !note.isEmpty && !counts.exceed(note.counts))) {
+        Predicate<Note> saysAsMuch = note -> !note.isEmpty && !counts.exceed(note.counts);
+        if (earlier.stream().anyMatch(saysAsMuch)) {
             return;
         }
         admit.accept(token);
-        write(
-                token,
-                ".%s-%s-%s".formatted(restoredAt, counts.edits(), counts.setAside()),
-                shown,
-                earlier.stream().filter(note -> !note.counts.exceed(counts)).toList());
+        try {
+            write(
+                    token,
+                    ".%s-%s-%s".formatted(restoredAt, counts.edits(), counts.setAside()),
+                    shown,
+                    earlier.stream().filter(note -> !note.counts.exceed(counts)).toList());
+        } catch (StoreException e) {
+            // A quicker writer deletes the notes that its own replaces, also unfinished ones.
+            if (sinceRestore().stream().noneMatch(saysAsMuch)) {
+                throw e;
+            }
+        }
     }
 
     void noteBeginning(long restore, IssuedOrigins ofBackup) {

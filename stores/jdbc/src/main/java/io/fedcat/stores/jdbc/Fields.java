@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,8 +30,11 @@ final class Fields {
     /** PostgreSQL indexes no more columns. A search tests the key's others in the rows that it finds. */
     private static final int MOST_INDEXED = 32;
 
+    /** Stands between a name and a restore in an entry of {@link #bury}. No field has it in its name. */
+    private static final String BURIED_AT = "@";
+
     private final Transaction sql;
-    private final Map<String, Entry> entries = new TreeMap<>();
+    private final NavigableMap<String, Entry> entries = new TreeMap<>();
     private int lastNumber;
 
     /**
@@ -84,7 +88,7 @@ final class Fields {
 
     /** The SQL for a field's value. */
     String expression(Field field) {
-        if (is(field.name(), State.DROPPED)) {
+        if (is(field.name(), State.DROPPED) || wasBuried(field)) {
             throw new MissingDataException(
                     ("the field '%s' has been collected. If its column came back with a backup, restore a later backup or the"
                                     + " store too. Otherwise drop the column again (fedcat schema drop-column), and then run: fedcat salvage")
@@ -209,7 +213,8 @@ final class Fields {
     void forget(Set<Long> numbers) throws SQLException {
         for (Map.Entry<String, Entry> field : Map.copyOf(entries).entrySet()) {
             String name = field.getKey();
-            if (numbers.contains((long) field.getValue().number())) {
+            if (!name.contains(BURIED_AT)
+                    && numbers.contains((long) field.getValue().number())) {
                 if (!is(name, State.DROPPED)) {
                     drop(name);
                 }
@@ -217,6 +222,22 @@ final class Fields {
                 entries.remove(name);
             }
         }
+    }
+
+    /** For fields that are about to be forgotten, though rows that stay have values in them. Another backup may still map them. */
+    void bury(Set<Long> numbers, long restoredAt) throws SQLException {
+        for (Map.Entry<String, Entry> field : new TreeMap<>(entries).entrySet()) {
+            if (numbers.contains((long) field.getValue().number())) {
+                put(field.getKey() + BURIED_AT + restoredAt, new Entry(0, "", State.DROPPED.name()));
+            }
+        }
+    }
+
+    private boolean wasBuried(Field field) {
+        String prefix = field.name() + BURIED_AT;
+        return entries.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+                .anyMatch(name -> Long.parseLong(name.substring(prefix.length()))
+                        > field.choice().since());
     }
 
     private void dropIndex() throws SQLException {

@@ -252,7 +252,13 @@ final class Stagings {
                 .filter(field -> field.since() < state.restored())
                 .map(Field::name)
                 .collect(Collectors.toSet());
-        state.fields().forget(versions.withoutValues(state.fields().numbersOfAllBut(restored), revision, end));
+        Set<Long> lost = versions.withoutValues(state.fields().numbersOfAllBut(restored), revision, end);
+        if (surviving > revision) {
+            Set<Long> withValues = new HashSet<>(lost);
+            withValues.removeAll(versions.withoutValues(lost, surviving, end));
+            state.fields().bury(withValues, state.restored());
+        }
+        state.fields().forget(lost);
         state.fields()
                 .forget(versions.withoutValues(state.fields().numbersOfDropped(), Math.max(revision, surviving), end));
         state.fields().forget(state.fields().numbersAbove(Rewinds.lastFieldBeforeRewindOf(sql, revision)));
