@@ -8,7 +8,7 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/16, recovery/20, 
 
 **Cause.** No cut names such files, so nothing could miss one.
 
-**Fix.** Each gets an empty receipt among the metadata, which is deleted before it. The survey, `verify`, `backup check`, `bad-records` and a relocation fail on a receipt without its file, and a salvage gives it up. A count in the catalog would have raised false alarms for records that were erased earlier, or after a backup. The collector gives receipts to the files of earlier releases.
+**Fix.** Each gets an empty receipt among the metadata, which is deleted before it. `verify`, `backup check`, `bad-records` and a relocation fail on a receipt without its file, and a salvage gives it up. A count in the catalog would have raised false alarms for records that were erased earlier, or after a backup. The collector gives receipts to the files of earlier releases.
 
 **Test.** `NotFoundIsNotEmptyIT.lostBadRecordsFailEveryCheckUntilASalvageGivesThemUp`, and `RelocationIT.everyDataFileAndEveryFileOfBadRecordsIsLookedFor`.
 

@@ -200,6 +200,26 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         assertThatThrownBy(() -> shipments.scan(shipments.table())).hasMessageContaining("has been collected");
     }
 
+    @Test
+    void aLostTablesRowsAndDeathsAreStillFoundAfterASecondRestore() {
+        CreateTable creation = shipments.creation();
+        shipments.drop();
+        backUp();
+        shipments.commit(creation);
+        insert("edited", 100);
+        shipments.ingest(LOG, 2);
+        delete(1);
+        restore();
+        shipments.commit(creation);
+        shipments.ingest(LOG, 1);
+        backUp();
+        restoreAndCheck();
+
+        Exported exported = export();
+        assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactly(100L);
+        assertThat(exported.rows("other")).extracting(row -> row.get("id")).containsExactly(1L);
+    }
+
     private long schemaId() {
         return shipments.table().schema().id();
     }

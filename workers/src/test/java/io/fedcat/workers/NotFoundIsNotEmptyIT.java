@@ -252,6 +252,8 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
         deleteAll("/metadata/bad-records-");
         shipments.collect();
         deleteAll("/bad-records/");
+        // An earlier release leaves the receipts of the files that it moves, which must not stop the collector.
+        shipments.collect();
 
         assertThat(Verifier.verify(shipments.stores(), shipments.table()).findings())
                 .singleElement()

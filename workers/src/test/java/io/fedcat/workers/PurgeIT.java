@@ -193,6 +193,19 @@ class PurgeIT extends OnOwnCatalog {
         assertThat(isAway).isFalse();
     }
 
+    @Test
+    void itIsStuckWhileAKeptFileMayHaveTheRowUnderAnotherOrigin() {
+        backUp();
+        insert(SECRET, 1);
+        restoreAndCheck();
+        export().ingestInto(LOG);
+        delete(1);
+        shipments.move(LOG, FILES);
+        awaitHorizon();
+
+        assertThat(purge().stuck()).anyMatch(why -> why.contains("in 'files'"));
+    }
+
     private Purge.Report purge() {
         Purge purge = new Purge(shipments.context("operator").withPatience(Duration.ofSeconds(4)));
         return await().atMost(Duration.ofSeconds(45))

@@ -6,6 +6,7 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.schema.Schema;
@@ -14,6 +15,7 @@ import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
 import io.fedcat.workers.recovery.TableRecovery;
+import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,6 +171,66 @@ class RestoredEditsIT extends OnOwnCatalog {
         Exported exported = export();
         assertThat(rows(exported, "missing")).containsExactly("3 again");
         assertThat(rows(exported, "other")).containsExactly("2 again");
+    }
+
+    @Test
+    void rowsWithoutAKeyThatWereLoadedAgainAreNotMissing() {
+        useATableWithoutAKey();
+        backUp();
+        insert("inserted", 9);
+        insert("loaded", 1, 2);
+        restoreAndCheck();
+        insert("loaded", 1, 2);
+
+        assertThat(rows(export(), "missing")).containsExactly("9 inserted");
+    }
+
+    @Test
+    void aDeletedRowThatWasLoadedAgainIsListed() {
+        backUp();
+        insert("loaded", 1, 2);
+        delete(2);
+        restoreAndCheck();
+        insert("loaded", 1, 2);
+
+        assertThat(rows(export(), "other")).containsExactly("2 loaded");
+    }
+
+    @Test
+    void aRepeatedRelocationLeavesNoDoubtAboutADeletion() throws IOException {
+        insert("old", 1, 2);
+        backUp();
+        delete(2);
+        relocateFiles();
+        restoreAndCheck();
+        Table table = shipments.table();
+        new NoticedChanges(shipments.client(), shipments.stores(), "operator")
+                .commit(
+                        table,
+                        new RelocateSource(
+                                table.name(),
+                                table.schema().id(),
+                                FILES,
+                                dir.resolve("new-files").toString()))
+                .orThrow();
+
+        assertThat(rows(export(), "deleted")).containsExactly("2 old");
+    }
+
+    @Test
+    void anotherLogsRowIsNotCalledDeleted() {
+        backUp();
+        shipments.handOff(8);
+        delete(LongStream.range(0, 8).toArray());
+        restoreAndCheck();
+        shipments.commit(new RelocateSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                LOG,
+                dir.resolve("new-log").toString()));
+        shipments.ingest(LOG, 8);
+
+        assertThat(rows(export(), "deleted")).isEmpty();
     }
 
     private static List<String> rows(Exported exported, String verdict) {

@@ -44,6 +44,7 @@ final class RelocationCheck {
                 // Manifests name data files by their full paths, which a move of the store does not change.
                 if (!relocated.showsAttachedTable()) {
                     files.requireAllFiles(relocated.files());
+                    files.badRecords().requireAll();
                 }
                 Projection noColumns = Projection.of(scan.table(), relocated, List.of());
                 try (Stream<DataFile> listed = files.list(relocated.files(), noColumns)) {

@@ -102,8 +102,9 @@ final class LeftInFiles {
                     : "%d files of '%s' or its cache hold some".formatted(holding.size(), source.name());
             found.waiting("%s until the horizon has passed. It is at version %d, and the table last changed at %d"
                     .formatted(what, found.retention().horizon(), found.table().changedAt()));
-            found.noteKept(source);
         }
+        // A kept file may have the row under an origin of the lost catalog.
+        found.noteKept(source);
     }
 
     private static boolean isAnyListed(Leftovers found, Source source, FileStore store, Set<String> paths) {

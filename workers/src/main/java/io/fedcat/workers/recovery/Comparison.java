@@ -63,6 +63,9 @@ final class Comparison {
     /** The records that a log will show once they fit. To ingest a copy would double them. */
     private DeadSet misfits = DeadSet.NONE;
 
+    /** What had died in the tables of this name that restores have lost. They may have read the same log. */
+    private DeadSet ofLostNamesakes = DeadSet.NONE;
+
     private final SortedMap<String, String> unreadable = new TreeMap<>();
 
     Comparison(KeptData data) {
@@ -134,8 +137,12 @@ final class Comparison {
             Sieve origins = new Sieve();
             new KeptReader(data, this::historiesOf)
                     .read((tableId, mapping) -> collector(tableId, mapping, copies, origins));
-            DeadSet dead =
-                    readable.map(table -> historiesOf(table.id()).suspects()).orElse(DeadSet.NONE);
+            ofLostNamesakes = data.lostNamesakes().stream()
+                    .map(id -> historiesOf(id).suspects())
+                    .reduce(DeadSet.NONE, DeadSet::plus);
+            DeadSet dead = readable.map(
+                            table -> historiesOf(table.id()).suspects().plus(ofLostNamesakes))
+                    .orElse(DeadSet.NONE);
             if (!isInDoubt && copies.count() == 0 && dead.size() == ownDead.size()) {
                 return;
             }
@@ -224,7 +231,8 @@ final class Comparison {
                         .filter(deletion -> isSameRow(row, deletion))
                         .findFirst()
                         .ifPresentOrElse(
-                                deletion -> found.accept(Verdict.DELETED, deletion), () -> judgeShown(row, found)));
+                                deletion -> found.accept(Verdict.DELETED, deletion),
+                                () -> judgeShown(row, group, found)));
         List<RowCopy> distinct = distinct(only(Kind.KEPT, group));
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {
@@ -242,9 +250,13 @@ final class Comparison {
         }
     }
 
-    private void judgeShown(RowCopy row, BiConsumer<Verdict, RowCopy> found) {
+    private void judgeShown(RowCopy row, List<RowCopy> group, BiConsumer<Verdict, RowCopy> found) {
         Histories.Answer died = hasDied(row);
-        if (died != Histories.Answer.NO) {
+        // A repeated load gives a lost row its origin again, also if it had been deleted since.
+        boolean repeatsADeadRow = only(Kind.KEPT, group).stream()
+                .anyMatch(copy -> row.covers(copy) && hasDied(copy) != Histories.Answer.NO);
+        boolean diedInANamesake = logs.contains(row.origin().source()) && ofLostNamesakes.contains(row.origin());
+        if (died != Histories.Answer.NO || repeatsADeadRow || diedInANamesake) {
             found.accept(died == Histories.Answer.YES ? Verdict.DELETED : Verdict.OTHER, row);
         }
     }

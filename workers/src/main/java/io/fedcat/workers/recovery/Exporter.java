@@ -50,6 +50,17 @@ final class Exporter {
                 Spill other = new Spill();
                 Spill deleted = new Spill()) {
             List<Integer> keys = comparison.columns().keys();
+            // Without a key, only all of its values can show that a loaded row has been loaded again.
+            List<Integer> compared = keys.isEmpty()
+                    ? IntStream.range(
+                                    0,
+                                    data.table()
+                                            .map(table ->
+                                                    table.schema().columns().size())
+                                            .orElse(0))
+                            .boxed()
+                            .toList()
+                    : keys;
             Set<String> sources = data.knownSources();
             Sieve lackingKeys = new Sieve();
             comparison.run((verdict, copy) -> {
@@ -58,20 +69,21 @@ final class Exporter {
                         verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
                 if (verdict != Verdict.MISSING && !mayBeReplaced) {
                     (verdict == Verdict.DELETED ? deleted : other).add(copy);
-                } else if (keys.isEmpty()) {
+                } else if (keys.isEmpty()
+                        && (compared.isEmpty() || !copy.isOfAnEdit() || comparison.isUnproved(copy))) {
                     boolean isKnown = copy.isOfAnEdit()
                             ? !comparison.isUnproved(copy)
                             : sources.isEmpty()
                                     || sources.contains(copy.origin().source());
                     (isKnown ? missing : other).add(copy);
                 } else {
-                    String key = keyOf(copy.values(), keys);
+                    String key = keyOf(copy.values(), compared);
                     lackingKeys.add(key);
                     lacking.add(copy.in(key).as(mayBeReplaced ? RowCopy.Kind.DELETION : copy.kind()));
                 }
             });
             if (lacking.count() > 0) {
-                addShownKeys(data.table().orElseThrow(), keys, lackingKeys, lacking);
+                addShownKeys(data.table().orElseThrow(), compared, lackingKeys, lacking);
                 KeyVerdicts verdicts =
                         new KeyVerdicts(comparison, data.stores(), data.table().orElseThrow());
                 lacking.forEachSorted(copy -> verdicts.next(copy)

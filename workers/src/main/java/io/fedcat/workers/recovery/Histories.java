@@ -36,6 +36,7 @@ final class Histories {
     }
 
     private final NavigableSet<Long> restores;
+    private final Map<String, String> presentLogs = new HashMap<>();
     private final Set<String> rowStores = new HashSet<>();
     private final Map<Long, KeptDeaths> deaths = new TreeMap<>();
     private final Map<Long, IssuedOrigins> beginnings = new HashMap<>();
@@ -57,6 +58,7 @@ final class Histories {
 
     void addPresent(Table table, DeadSet dead, boolean isQuarantined) {
         add(table.restoredAt(), new KeptDeaths(table.edits().written(), dead, DeadSet.NONE));
+        presentLogs.putAll(IssuedOrigins.by(table).logs());
         if (isQuarantined) {
             beginnings.put(table.restoredAt(), IssuedOrigins.by(table));
         }
@@ -109,6 +111,12 @@ final class Histories {
     }
 
     private Answer cameThrough(Origin origin, long restore) {
+        IssuedOrigins backup = beginnings.get(restore);
+        String log = presentLogs.get(origin.source());
+        if (backup != null && log != null && !log.equals(backup.logs().get(origin.source()))) {
+            // The name may have stood for another log.
+            return Answer.PERHAPS;
+        }
         boolean isIssuedByTheTable = origin.source().equals(Edits.SOURCE) || rowStores.contains(origin.source());
         return Optional.ofNullable(beginnings.get(restore))
                 .flatMap(issued -> issued.has(origin))

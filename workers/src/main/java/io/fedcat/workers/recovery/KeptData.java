@@ -127,7 +127,7 @@ final class KeptData implements AutoCloseable {
 
     /** A table that was created after the backup has another id than the one that was created in its place, and so other directories. */
     private void addLostNamesakes(Table present, long restoredAt) {
-        if (present.id() < restoredAt || restoredAt == 0 || present.editStore().isEmpty()) {
+        if (isQuarantined || restoredAt == 0 || present.editStore().isEmpty()) {
             return;
         }
         Set<Long> known = Stream.concat(
@@ -136,13 +136,19 @@ final class KeptData implements AutoCloseable {
                 .collect(Collectors.toSet());
         for (NamePlates.Plate lost :
                 stores.files(present, present.editStore().get()).namePlates().all()) {
+            // Otherwise it was dropped, and only its departure is forgotten.
+            boolean wasLost = lost.tableId() < restoredAt
+                    && (lost.tableId() > present.id()
+                            || restores().stream()
+                                    .anyMatch(restore ->
+                                            lost.tableId() < restore.version() && restore.version() < present.id()));
             for (Source source : present.sources()) {
-                if (lost.tableId() < restoredAt
+                if (wasLost
                         && !known.contains(lost.tableId())
                         && source.kind() != SourceKind.LOG
                         && !source.showsAttachedTable()) {
                     Retention.Departed gone = new Retention.Departed(
-                            retention.version(),
+                            retention.version() + 1,
                             restoredAt,
                             lost.tableId(),
                             source.name(),
@@ -154,6 +160,11 @@ final class KeptData implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** The ids of the tables of this name that restores have lost. */
+    Set<Long> lostNamesakes() {
+        return lostNamesakes.keySet();
     }
 
     /** For a row store of a table that a restore has lost, the names of its columns by their fields. */

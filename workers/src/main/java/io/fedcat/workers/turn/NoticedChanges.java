@@ -21,10 +21,13 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Notices;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.IssuedOrigins;
+import io.fedcat.stores.dead.SavedEdits;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.ReturningLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -81,6 +84,16 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
         }
         try {
             stores.requireMarker(table, old);
+            if (old.kind() == SourceKind.FILES && table.restoredAt() > 0) {
+                // A relocation that is repeated after a restore leads to a copy from before it.
+                SavedEdits copy = stores.files(
+                                table, old.at(relocation.location()).identifiedAs(relocation.identity()))
+                        .savedEdits();
+                Map<Long, IssuedOrigins> lacking =
+                        new HashMap<>(stores.files(table, old).savedEdits().beginnings());
+                lacking.keySet().removeAll(copy.beginnings().keySet());
+                lacking.forEach(copy::noteBeginning);
+            }
             stores.requireSound(table, old);
             new Notices(stores, table, old).postSaved(version, textOf(relocation));
         } catch (StoreException e) {

@@ -29,7 +29,7 @@ public interface BadRecordFiles {
         if (!lost.isEmpty()) {
             throw new MissingDataException(
                     ("expected the file store to have %d more files of bad records, such as bad-records/%s; found that it lacks them."
-                                    + " Restore them from a copy. If there is none: fedcat salvage TABLE")
+                                    + " Restore them from a copy. If there is none, or an earlier release has moved them: fedcat salvage TABLE")
                             .formatted(lost.size(), lost.get(0)));
         }
     }

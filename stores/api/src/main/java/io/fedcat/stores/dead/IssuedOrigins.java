@@ -1,5 +1,6 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -14,14 +15,23 @@ import java.util.TreeMap;
  * history. A log's positions are its producers', and the same in all.
  *
  * @param byRowStores the ends of their lanes
+ * @param logs the identities of those that had one
  */
-public record IssuedOrigins(long byEdits, Map<String, LaneVector> byRowStores) {
+public record IssuedOrigins(
+        long byEdits,
+        Map<String, LaneVector> byRowStores,
+        @Omittable Map<String, String> logs) {
     public static IssuedOrigins by(Table table) {
         Map<String, LaneVector> ends = new TreeMap<>();
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.ROWS)
                 .forEach(rows -> ends.put(rows.name(), rows.lanes().end()));
-        return new IssuedOrigins(table.edits().written(), ends);
+        Map<String, String> logs = new TreeMap<>();
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .forEach(log -> Optional.ofNullable(log.lanes().identity())
+                        .ifPresent(identity -> logs.put(log.name(), identity)));
+        return new IssuedOrigins(table.edits().written(), ends, logs);
     }
 
     /** It is empty for a log, and for a row store that the table did not have. */

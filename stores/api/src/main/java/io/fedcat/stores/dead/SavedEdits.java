@@ -31,4 +31,7 @@ public interface SavedEdits {
 
     /** By the first version of each restore that {@linkplain io.fedcat.stores.FileStore#beginRestore has said so}, what its backup had issued. */
     Map<Long, IssuedOrigins> beginnings();
+
+    /** For a store that takes the place of one with such {@link #beginnings}. */
+    void noteBeginning(long restore, IssuedOrigins ofBackup);
 }

@@ -63,7 +63,8 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
         }
     }
 
-    void noteBeginning(long restore, IssuedOrigins ofBackup) {
+    @Override
+    public void noteBeginning(long restore, IssuedOrigins ofBackup) {
         write(restore, BEGAN, ofBackup, List.of());
     }
 

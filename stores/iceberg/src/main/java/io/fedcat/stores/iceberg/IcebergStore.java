@@ -238,7 +238,7 @@ final class IcebergStore implements FileStore {
         attempt("list", () -> {
             Stream.concat(folded.stream(), loose(bounds)).forEach(census::require);
             deadFiles.lost(bounds.edits(), census).forEach(deadFiles::read);
-            badRecords().requireAll();
+
             return census;
         });
     }
