@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.error.StoreException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -30,7 +31,14 @@ record Confirmations(SupportsPrefixOperations io, Layout layout) {
         Note highest = highest(notes, fence);
         Note next = new Note(token, rows);
         if ((rows != highest.rows() || highest.token() < salvagedAt) && RANK.compare(next, highest) > 0) {
-            EmptyFile.create(io, layout.newConfirmation(token, rows));
+            try {
+                EmptyFile.create(io, layout.newConfirmation(token, rows));
+            } catch (StoreException e) {
+                // A quicker writer deletes the notes that its own outranks, also unfinished ones.
+                if (RANK.compare(highest(list(), fence), next) <= 0) {
+                    throw e;
+                }
+            }
             notes.stream().filter(note -> RANK.compare(note, next) < 0).forEach(this::delete);
         }
     }
