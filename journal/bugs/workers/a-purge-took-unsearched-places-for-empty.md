@@ -1,6 +1,6 @@
 # A purge succeeded while a row store or a former location still had the row
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: rows/08, rows/17, leads/13, recovery/65.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: rows/08, rows/17, leads/13.
 
 **Found by** independent tests of rows and of the tools.
 
