@@ -1,6 +1,6 @@
 # A footer's notes were ignored
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/15, inputs/21.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/15, inputs/21, inputs/32.
 
 Found by an independent test of loads and ingests.
 
@@ -8,7 +8,7 @@ Found by an independent test of loads and ingests.
 
 **Cause.** Nothing read the footer's keys.
 
-**Fix.** `WriterNotes` reads them for both commands. The index is followed. A legacy date before 15 October 1582, or a time before 1900, is refused, since rebasing a time needs Spark's tables of zones. The tests' keys were written by DuckDB, not by Spark.
+**Fix.** `WriterNotes` reads them for both commands. The index is followed. A file with a part of a frame, or with several, does not hold it, and is refused: the first fix left those null, as a second test found. A legacy date before 15 October 1582, or a time before 1900, is refused, since rebasing a time needs Spark's tables of zones. The tests' keys were written by DuckDB, not by Spark.
 
 **Test.** `InputsIT.whatPandasAndSparkNoteInAFooterCounts`.
 

@@ -1,6 +1,6 @@
 # CSV was misread in two ways
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: issue 52.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/30.
 
 Found by an independent test of loads and ingests.
 
@@ -8,7 +8,7 @@ Found by an independent test of loads and ingests.
 
 **Cause.** Both follow RFC 4180, and are not what the file's author meant.
 
-**Fix.** The header shows whether commas are followed by spaces, and the parser then trims what is not in quotes. An empty row has two meanings, since `fedcat sql --csv` writes a row of nulls so. It is refused until `--empty-rows` gives one.
+**Fix.** The header shows whether commas are followed by spaces, and the parser then trims what is not in quotes. The first fix forgot `CsvCuts`, so a large such file was cut inside its quotes and refused. An empty row has two meanings, since `fedcat sql --csv` writes a row of nulls so. It is refused until `--empty-rows` gives one.
 
 **Test.** `InputsIT.aSpaceAfterEveryCommaIsNoPartOfAValue` and `anEmptyRowIsRefusedUntilItsMeaningIsGiven`.
 

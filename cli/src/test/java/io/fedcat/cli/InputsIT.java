@@ -149,6 +149,9 @@ class InputsIT extends LoadedTables {
                 .text();
         assertThat(sql("SELECT count(*) FROM @ WHERE n = 100 + 2 * id")).containsExactly("5000");
 
+        run(command, table, export("part.parquet", "SELECT 1 AS id", "KV_METADATA {pandas: '%s'}".formatted(index)))
+                .assertFailed(ExitCode.USAGE, "reset_index()");
+
         String legacy = "KV_METADATA {'org.apache.spark.legacyDateTime': ''}";
         run(command, table, export("b.parquet", "SELECT 1 AS id, [DATE '1600-06-01'] AS days", legacy))
                 .text();

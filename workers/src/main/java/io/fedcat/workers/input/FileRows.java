@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -105,7 +106,9 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
             // Its rows leave their nulls out.
             given.keySet().removeIf(name -> groups.names().stream().anyMatch(name::equalsIgnoreCase));
             own = typed(
-                    groups.hasRareEncoding() ? FittedGroups.rowsOf(groups, schema) : parquet.read(file.path()), groups);
+                    groups.hasRareEncoding() ? FittedGroups.rowsOf(groups, schema) : parquet.read(file.path()),
+                    groups,
+                    given.keySet());
         } else {
             own = text(file.path(), format);
         }
@@ -141,9 +144,11 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
     }
 
     /** Leaves out the columns that say where an exported row was, which no table can have. */
-    private Stream<Map<String, ?>> typed(Stream<Map<String, Object>> stored, ParquetFiles.Groups groups) {
+    private Stream<Map<String, ?>> typed(
+            Stream<Map<String, Object>> stored, ParquetFiles.Groups groups, Set<String> ofDirectories) {
         WriterNotes notes = WriterNotes.of(groups);
         Optional<WriterNotes.Index> index = schema.columns().stream()
+                .filter(column -> !ofDirectories.contains(column.name()))
                 .flatMap(column -> notes.indexFor(column).stream())
                 .filter(found -> groups.names().stream().noneMatch(found.name()::equalsIgnoreCase))
                 .findAny();

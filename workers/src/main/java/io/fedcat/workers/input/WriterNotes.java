@@ -29,10 +29,20 @@ public final class WriterNotes {
     /** Before it, Spark's old calendar also had other offsets of time zones. */
     private static final Instant FIRST_SURE_INSTANT = Instant.parse("1900-01-01T00:00:00Z");
 
-    /** A column of numbers at even steps, which pandas keeps only in the footer if it is a frame's index. */
-    public record Index(String name, long start, long step) {
+    /**
+     * A column of numbers at even steps, which pandas keeps only in the footer if it is a frame's index.
+     *
+     * @param isWhole whether it has a number for each of the file's rows
+     */
+    public record Index(String name, long start, long step, boolean isWhole) {
         /** @param row counts from 0 in the file */
         public TypedValue at(long row) {
+            if (!isWhole) {
+                throw new IllegalArgumentException(
+                        ("expected the values of '%s'; found that pandas left that index out of this file, which has not exactly one frame's rows."
+                                        + " Call reset_index() on the frame, and write it again")
+                                .formatted(name));
+            }
             return new TypedValue(start + row * step);
         }
     }
@@ -92,7 +102,6 @@ public final class WriterNotes {
         }
     }
 
-    /** Like pandas, it passes over a range of another length, which a part of the frame's rows has. */
     private static @Nullable Index indexIn(String pandas, long rows) {
         JsonNode range;
         try {
@@ -103,8 +112,6 @@ public final class WriterNotes {
         long start = range.path("start").asLong();
         long step = range.path("step").asLong();
         boolean isWhole = step != 0 && -Math.floorDiv(start - range.path("stop").asLong(), step) == rows;
-        return isWhole && range.path("name").isTextual()
-                ? new Index(range.path("name").asText(), start, step)
-                : null;
+        return range.path("name").isTextual() ? new Index(range.path("name").asText(), start, step, isWhole) : null;
     }
 }

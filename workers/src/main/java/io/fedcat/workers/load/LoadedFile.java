@@ -205,7 +205,7 @@ final class LoadedFile {
             for (int place : absent) {
                 Column column = columns.get(place);
                 constants[place] = given.get(column.id());
-                if (ignored.stream().noneMatch(column.name()::equalsIgnoreCase)) {
+                if (constants[place] == null && ignored.stream().noneMatch(column.name()::equalsIgnoreCase)) {
                     pieces.notes().indexFor(column).ifPresent(index -> indexes.put(place, index));
                 }
             }
