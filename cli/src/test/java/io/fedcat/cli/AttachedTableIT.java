@@ -157,6 +157,24 @@ class AttachedTableIT extends OnOneNode {
     }
 
     @Test
+    void anAbsentColumnHidesNoOverlapInATableWithoutAKey() throws IOException {
+        run("table create --store-dir", home, "-f", Files.writeString(home.resolve("keyless.yaml"), """
+                table: port.keyless
+                columns: [{name: id, type: long}, {name: seen, type: long}]
+                sources: [{name: files, kind: files, location: keyless}]
+                """))
+                .text();
+        run("sql", "INSERT INTO port.keyless VALUES (1, 7)").text();
+        String attach = "table attach-iceberg port.keyless --absent seen "
+                + ((HasTableOperations) theirs).operations().current().metadataFileLocation();
+
+        run(attach).assertFailed(ExitCode.REFUSED, "found 1 with the same key");
+        run(attach + " --no-check").text();
+        assertThat(run("verify port.keyless").out()).contains("overlap");
+        run("table drop port.keyless").text();
+    }
+
+    @Test
     void anAddedFieldMustFitTheOwnersOfItsName() throws IOException, SQLException {
         theirs.updateSchema()
                 .addColumn(

@@ -3,6 +3,7 @@ package io.fedcat.engines.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.row.Batch;
@@ -13,12 +14,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds keys that are both in an attached table and in another source. Attached rows have no origin, so only their keys
- * can show that they are counted twice. A table without a key is compared by all its columns.
+ * can show that they are counted twice. A table without a key is compared by the columns that the attached table has.
  *
  * <p>It keeps a hash of each key. When there are too many, it keeps half of the hashes, and so on. The same keys are then
  * sampled in every source, so an overlap of more than a small share of the rows is still found.
@@ -39,13 +44,30 @@ final class Overlaps {
 
     Overlaps(Table table, int maxKeys) {
         List<Column> columns = table.schema().columns();
-        boolean hasKey = columns.stream().anyMatch(Column::key);
+        List<Column> compared = comparedColumns(table);
         this.sources = table.sources();
         this.keyColumns = IntStream.range(0, columns.size())
-                .filter(i -> !hasKey || columns.get(i).key())
+                .filter(i -> compared.contains(columns.get(i)))
                 .toArray();
         this.maxKeys = maxKeys;
         this.isNeeded = sources.size() > 1 && sources.stream().anyMatch(Source::showsAttachedTable);
+    }
+
+    /** The key, or else the columns that no attached table lacks. */
+    static List<Column> comparedColumns(Table table) {
+        Set<Integer> absent = table.sources().stream()
+                .filter(Source::showsAttachedTable)
+                .flatMap(source -> source.mapping().stream())
+                .filter(field ->
+                        field.name().matches("\\d{10}") && Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD)
+                .map(Field::column)
+                .collect(Collectors.toSet());
+        List<Column> all = table.schema().columns();
+        return Stream.<Predicate<Column>>of(Column::key, column -> !absent.contains(column.id()))
+                .map(counts -> all.stream().filter(counts).toList())
+                .filter(columns -> !columns.isEmpty())
+                .findFirst()
+                .orElse(all);
     }
 
     /**

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Counts the keys that an Iceberg table which is about to be attached has in common with a table's other sources. A table without a
- * key is compared by all its columns. Unlike {@link Overlaps} it takes no sample, since a sink that ran a moment too long doubles few rows.
+ * key is compared by the columns that both have. Unlike {@link Overlaps} it takes no sample, since a sink that ran a moment too long doubles few rows.
  */
 public final class SharedKeys {
     /** A hash takes 8 bytes, and as many again while it is collected and sorted. */
@@ -44,10 +44,9 @@ public final class SharedKeys {
     private final int[] columns;
 
     private SharedKeys(Stores stores, Table table) {
-        List<Column> keys =
-                table.schema().columns().stream().filter(Column::key).toList();
+
         this.stores = stores;
-        this.scan = TableScan.of(table).select(keys.isEmpty() ? table.schema().columns() : keys);
+        this.scan = TableScan.of(table).select(Overlaps.comparedColumns(table));
         this.columns = IntStream.range(0, scan.columns().size()).toArray();
     }
 
