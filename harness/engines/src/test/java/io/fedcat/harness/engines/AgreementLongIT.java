@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -224,6 +225,38 @@ class AgreementLongIT {
                             SELECT count(a.id) - count(b.id), count(a.id) - (SELECT count(*) FROM [t.follows])
                             FROM [t.leads] a FULL JOIN (SELECT id FROM [t.leads] WHERE id >= 0) b ON a.id = b.id""").get(0);
                     assertThat(answer).as("%s", engine).isIn(List.of("0", "0"), List.of("0", "1"));
+                }
+            }
+        }
+    }
+
+    /** Each commit replaces rows and changes no key, so any mixture of two cuts has other counts. */
+    @Test
+    void joinsAndUnionsShowEachRowOnceUnderEdits(Engines engines) {
+        List<Map<String, Long>> rows = LongStream.range(0, 10)
+                .mapToObj(id -> Map.of("id", id, "n", 0L))
+                .toList();
+        List<LiveTable> tables = Stream.of("t.one", "t.other")
+                .map(name -> engines.create(name, List.of("id long", "n long")))
+                .toList();
+        tables.forEach(table -> table.ingest(rows));
+
+        try (Meanwhile editor = new Meanwhile(Duration.ofMillis(20), step -> {
+            LiveTable table = tables.get(step % 2);
+            new TableCorrector(table.context(), null)
+                    .apply(List.of(Correction.update(Map.of("id", step % 7L), Map.of("n", (long) step))));
+            if (step % 100 < 2) {
+                table.folder().drain();
+            }
+        })) {
+            for (Engine engine : engines.all()) {
+                for (int round = 0; round < ROUNDS; round++) {
+                    assertThat(engine.query("""
+                            SELECT count(*), sum(id) FROM [t.one] a JOIN [t.other] b USING (id)
+                            UNION ALL SELECT count(*), sum(id) FROM [t.one] a JOIN [t.one] b USING (id, n)
+                            UNION ALL SELECT count(*), sum(id) FROM [t.other]"""))
+                            .as("%s", engine)
+                            .containsExactlyElementsOf(Collections.nCopies(3, List.of("10", "45")));
                 }
             }
         }

@@ -36,6 +36,7 @@ class SimulationLongIT {
                         "salvages",
                         "snapshots of a busy front",
                         "sweeps",
+                        "pinned cuts read through the cache",
                         "bad records",
                         "later rows sought",
                         "discards");

@@ -26,6 +26,8 @@ public final class Observer implements AutoCloseable {
     private final Stores stores = new Stores();
     private final Deque<PinnedCut> pinned = new ArrayDeque<>();
     private final Map<List<Object>, List<Row>> filesRead = new HashMap<>();
+    private final Map<List<Object>, List<Row>> readThroughCache = new HashMap<>();
+    private final Map<Long, List<Split>> checkedPlans = new HashMap<>();
     private Sighting last = new Sighting(List.of());
 
     Observer(World world, FedcatClient client) {
@@ -77,13 +79,32 @@ public final class Observer implements AutoCloseable {
         });
     }
 
-    /** Checks the oldest cut that is still pinned, which is the first that a collector would harm. */
+    /** Checks the oldest cut that is still pinned, which is the first that a collector would harm, and every pinned cut through the cache. */
     void lookBack() {
         pinned.removeIf(cut -> cut.pinRemaining().isNegative());
         if (!pinned.isEmpty()) {
             check(pinned.getFirst());
             check(world.dice().pick(pinned));
         }
+        pinned.stream().filter(cut -> !world.damage().concerns(cut.version())).forEach(this::checkThroughCache);
+    }
+
+    /** Any step may have changed the cache, and with it how an earlier cut is read. */
+    private void checkThroughCache(PinnedCut cut) {
+        Table table = cut.table();
+        Reading reading = new Reading(table, Reading.Way.THROUGH_THE_CACHE, stores);
+        if (reading.splits().stream().noneMatch(Split.OfCache.class::isInstance)
+                || reading.splits().equals(checkedPlans.put(cut.version(), reading.splits()))) {
+            return;
+        }
+        world.trace().count("pinned cuts read through the cache");
+        Sighting seen = reading.read(split -> readThroughCache.computeIfAbsent(
+                List.of(split, table.schema().id(), table.edits()), unused -> rowsOf(table, split)));
+        seen.failure().ifPresent(failure -> {
+            throw new Violation(
+                    "version %s is pinned, and cannot be read through the cache".formatted(cut.version()), failure);
+        });
+        world.model().check(cut.version(), seen);
     }
 
     private Sighting check(PinnedCut cut) {

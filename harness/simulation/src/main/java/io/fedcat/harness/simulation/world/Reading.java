@@ -56,6 +56,10 @@ public final class Reading {
         }
     }
 
+    List<Split> splits() {
+        return List.copyOf(splits);
+    }
+
     public Sighting read(Stores stores) {
         return read(split -> {
             Cover.Piece piece = sieved.get(split);
