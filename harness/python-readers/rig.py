@@ -55,7 +55,7 @@ class Rig:
         self.url: str = re.findall(r"http://[\d.]+:\d+", printed_by_front.read_text())[0]
         until(lambda: urllib.request.urlopen(self.url + "/v1/config").read(), "the front did not start")
         self.catalog = fedcat.Client(self._env["FEDCAT_URL"], name="readers", timeout=60)
-        self.front = load_catalog("front", type="rest", uri=self.url)
+        self.front = load_catalog("front", type="rest", uri=self.url, **{"header.fedcat-negative-zero": "allow"})
         self.plain_uri = f"sqlite:///{self.dir}/plain.db"
         self.plain = SqlCatalog("plain", uri=self.plain_uri, warehouse=f"file://{self.dir}/plain")
         self.plain.create_namespace("plain")

@@ -90,7 +90,7 @@ def parts(value: Any, kind: Any) -> Iterator[str | None]:
 
 
 def main() -> None:
-    front = load_catalog("front", type="rest", **json.loads(sys.argv[1]))
+    front = load_catalog("front", type="rest", **json.loads(sys.argv[1]), **{"header.fedcat-negative-zero": "allow"})
     for line in sys.stdin.buffer:
         scan = json.loads(line)
         try:

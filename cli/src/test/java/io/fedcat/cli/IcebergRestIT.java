@@ -534,7 +534,7 @@ class IcebergRestIT {
     }
 
     @Test
-    void anAttachedTableIsShownOnlyIfItsFieldIdsCannotMislead() throws IOException, SQLException {
+    void anAttachedTablesFieldIdsCannotMislead() throws IOException, SQLException {
         // Its port has the field id 1, and its id has 2.
         String theirs = IcebergTables.partitionedByPort(dir.resolve("warehouse"));
         create("attached.same", ", field_offset: 2, mapping: {id: '2', port: '1'}");
@@ -547,12 +547,14 @@ class IcebergRestIT {
 
         create("attached.swapped", "");
         run("table attach-iceberg attached.swapped", theirs).text();
-        assertThatThrownBy(() -> load("attached.swapped")).hasMessageContaining("one field id in all file stores");
+        assertThat(rows("attached.swapped")).containsExactly("1 Santos", "2 Durban");
+        assertThat(files(load("attached.swapped").newScan().filter(Expressions.equal("id", 2))))
+                .hasSize(2);
 
         // The column is to be null in the attached rows, but an engine would find their ports under its id.
         create("attached.hidden", ", field_offset: 2, mapping: {id: '2', port: '1'}");
         run("table attach-iceberg attached.hidden --absent port", theirs).text();
-        assertThatThrownBy(() -> load("attached.hidden")).hasMessageContaining("one field id in all file stores");
+        assertThat(rows("attached.hidden")).containsExactly("1 null", "2 null");
     }
 
     @Test

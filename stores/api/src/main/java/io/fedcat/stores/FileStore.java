@@ -138,6 +138,9 @@ public interface FileStore extends Store {
      */
     FileAccess access(DataFile file, Projection columns);
 
+    /** Whether an engine's own reader of Parquet can decode these columns of a file, once it is {@linkplain #open opened}. */
+    boolean suitsOtherDecoders(DataFile file, Projection columns);
+
     /** For an engine with a Parquet reader of its own, which will read these columns. */
     FileBytes open(DataFile file, Projection columns);
 

@@ -19,11 +19,13 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.TableCorrector;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.salvage.TableSalvager;
@@ -208,6 +210,31 @@ class LaggingExportIT {
         table.foldAndCompact();
 
         assertThat(check(table)).containsExactly(files.get(1));
+    }
+
+    @Test
+    void theNextSnapshotAfterTheCachesDeletionIsWhole() throws IOException {
+        TestTable table = CATALOG.create("lagging.deleted", "a int");
+        table.put(LOG, 0, 10, id -> Map.of("a", 1));
+        Path cached = Path.of(check(table).get(0));
+
+        Disk.deleteTree(cached.resolve("../..").normalize());
+
+        assertThat(check(table)).doesNotContain(cached.toString());
+    }
+
+    @Test
+    void aDeadRowsNegativeZeroRefusesNoEngine() {
+        TestTable table = CATALOG.create("lagging.zeros", "f float");
+        table.put(LOG, 0, 10, id -> Map.of("f", id < 2 ? -0.0f : 1.0f));
+        table.move(LOG, FILES);
+
+        for (long id = 0; id < 2; id++) {
+            assertThat(exporter.export(table.cut().table()).properties()).containsKey("split-lookback");
+            new TableCorrector(table.context(), null).apply(List.of(Correction.deletion(Map.of("id", id))));
+        }
+
+        assertThat(exporter.export(table.cut().table()).properties()).doesNotContainKey("split-lookback");
     }
 
     private static TestTable movingIntoRows(String name) {

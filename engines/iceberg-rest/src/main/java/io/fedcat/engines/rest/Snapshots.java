@@ -35,11 +35,7 @@ final class Snapshots implements AutoCloseable {
             Dialect dialect) {
         static Key of(Table table, boolean exactly, Dialect dialect) {
             return new Key(
-                    table.catalogId(),
-                    table.restoredAt(),
-                    table.id(),
-                    exactly ? table.changedAt() : null,
-                    dialect.forTable(table));
+                    table.catalogId(), table.restoredAt(), table.id(), exactly ? table.changedAt() : null, dialect);
         }
     }
 

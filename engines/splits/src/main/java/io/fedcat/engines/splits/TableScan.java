@@ -187,11 +187,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /**
      * That file with its mask, but a cached file only if all of it is wanted, and the scan's columns pass their checksums. It is empty
-     * for nested columns, which a plugin reads through {@link #batches}, all in the file's first slice.
+     * for nested columns and unusual attached files, which a plugin reads through {@link #batches}, all in the file's first slice.
      */
     public Optional<MaskedFile> wholeFileOf(Stores stores, Split split) {
         return fileToMask(split)
                 .filter(file -> columns.stream().noneMatch(column -> column.type() instanceof NestedType))
+                .filter(file -> isOwn(split) || suitsOtherDecoders(stores, file))
                 .filter(file -> !(split instanceof Split.OfCache cached) || (cached.whole() && isSound(stores, file)))
                 .flatMap(file -> maskIfKnown(stores, split).map(dead -> new MaskedFile(file, dead)));
     }
@@ -307,6 +308,11 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     private boolean isOwn(Split split) {
         return !table.source(split.source()).showsAttachedTable();
+    }
+
+    private boolean suitsOtherDecoders(Stores stores, Split.OfFile split) {
+        Source source = table.source(split.source());
+        return stores.files(table, source).suitsOtherDecoders(split.file(), Projection.of(table, source, columns));
     }
 
     private boolean isSound(Stores stores, Split.OfFile cached) {

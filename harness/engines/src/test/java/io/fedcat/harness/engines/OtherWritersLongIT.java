@@ -304,6 +304,34 @@ class OtherWritersLongIT {
                 .contains(file.inIceberg() instanceof ByteBuffer ? file.inIceberg() : file.first());
     }
 
+    @Test
+    void everyEngineReadsRareCodecsAndNamesThatDifferOnlyInCase(Engines engines) throws Exception {
+        for (String codec : List.of("brotli", "lz4_raw", "zstd")) {
+            Consumer<FileMetaData> rename = footer -> {
+                footer.getSchema().get(1).setName("V");
+                footer.getRow_groups().get(0).getColumns().get(0).getMeta_data().setPath_in_schema(List.of("V"));
+            };
+            attach(
+                    new Case(
+                            codec,
+                            "long",
+                            "10::BIGINT, 20::BIGINT",
+                            IDS + ", COMPRESSION " + codec,
+                            codec.equals("zstd") ? rename : footer -> {},
+                            "",
+                            null,
+                            0,
+                            null),
+                    engines);
+
+            for (Engine engine : engines.all()) {
+                assertThat(engine.query("SELECT sum(id), sum(v) FROM [t.of_%s]".formatted(codec)))
+                        .as("%s of %s", engine, codec)
+                        .containsExactly(List.of("3", "30"));
+            }
+        }
+    }
+
     /** An earlier release attached such a file without looking at its type. */
     @Test
     void everyReaderRefusesAFieldThatOnlyACastWouldFit(Engines engines) throws Exception {
@@ -343,7 +371,7 @@ class OtherWritersLongIT {
             owner.initialize(
                     "owner", Map.of("uri", "jdbc:sqlite:" + dir.resolve("owner.db"), "warehouse", dir + "/lake"));
             org.apache.iceberg.Table theirs = owner.createTable(
-                    TableIdentifier.of("owned", "history"),
+                    TableIdentifier.of("owned", file.name()),
                     new Schema(
                             Types.NestedField.optional(1, "id", Types.LongType.get()),
                             Types.NestedField.optional(2, "v", type)),

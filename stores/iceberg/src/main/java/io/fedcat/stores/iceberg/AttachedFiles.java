@@ -19,7 +19,8 @@ import org.apache.iceberg.io.FileIO;
 final class AttachedFiles {
     private record Question(String path, long bytes, Snapshot snapshot, List<FileField> fields) {}
 
-    private record Answer(FileAccess access, long heapBytes) implements ManifestCache.Sized {}
+    private record Answer(FileAccess access, boolean suitsOtherDecoders, long heapBytes)
+            implements ManifestCache.Sized {}
 
     private record Parsed(Snapshot snapshot, Optional<ManifestListPointer> pointer) {}
 
@@ -52,21 +53,32 @@ final class AttachedFiles {
 
     /** @param beforeReading is run if the file has to be opened */
     FileAccess access(DataFile file, Projection columns, Runnable beforeReading) {
+        return answer(file, columns, beforeReading).access();
+    }
+
+    /** As {@link #access}, for {@link io.fedcat.stores.FileStore#suitsOtherDecoders}. */
+    boolean suitsOtherDecoders(DataFile file, Projection columns, Runnable beforeReading) {
+        return answer(file, columns, beforeReading).suitsOtherDecoders();
+    }
+
+    private Answer answer(DataFile file, Projection columns, Runnable beforeReading) {
         Snapshot attached = columns.attached();
         if (attached == null) {
-            return FileAccess.DIRECT;
+            return new Answer(FileAccess.DIRECT, true, 0);
         }
         Question question = new Question(file.path(), file.bytes(), attached, FileField.of(columns));
         Answer known = cache.find(question, Answer.class);
         if (known != null) {
-            return known.access();
+            return known;
         }
         beforeReading.run();
         AttachedFileIO opener = ioFor(attached, question.fields());
+        AttachedFile opened = opener.newInputFile(file.path(), file.bytes());
         Answer answer = new Answer(
-                accessOf(opener.newInputFile(file.path(), file.bytes()), opener),
+                accessOf(opened, opener),
+                opened.footer().suitsOtherDecoders(),
                 512L + file.path().length() + 32L * question.fields().size());
-        return cache.get(question, Answer.class, any -> true, none -> answer).access();
+        return cache.get(question, Answer.class, any -> true, none -> answer);
     }
 
     private static FileAccess accessOf(AttachedFile file, AttachedFileIO opener) {

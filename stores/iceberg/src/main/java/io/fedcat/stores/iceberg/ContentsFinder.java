@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -15,6 +16,8 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
+import io.fedcat.stores.iceberg.parquet.ConvertedCopy;
 import io.fedcat.stores.iceberg.parquet.Copy;
 import io.fedcat.stores.iceberg.parquet.Copy.Stored;
 import io.fedcat.stores.iceberg.parquet.FileField;
@@ -22,10 +25,14 @@ import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -33,10 +40,18 @@ import org.apache.iceberg.Schema;
 /** Looks up the files of a cut in all its stores, checks some of them, and writes those that are missing. It serves one table. */
 final class ContentsFinder {
     private static final System.Logger LOG = System.getLogger(ContentsFinder.class.getName());
+    /** Each of an owner's commits begins a schema, for which all copies are made anew. */
+    private static final int LESS_IF_FOLLOWED = 16;
+
     private static final Duration SLOW = Duration.ofSeconds(1);
 
     private final Stores stores;
-    private final boolean forPolars;
+    private final boolean forPython;
+    private final long mostCopiedBytes;
+    private final LiveMisreads live = new LiveMisreads();
+    private final MisreadValueFinder convertedValues = new MisreadValueFinder();
+    private final Map<String, Optional<ConvertedCopy>> outdated = new HashMap<>();
+    private final Copies cachedCopies = new Copies(1, Duration.ofSeconds(1));
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
     private final Copies fileCopies = new Copies(4, Duration.ZERO);
@@ -44,9 +59,10 @@ final class ContentsFinder {
     /** A manifest is read whole to check it, and every table with attached history has such copies. */
     private final Copies manifestCopies = new Copies(1, Duration.ofSeconds(1));
 
-    ContentsFinder(Stores stores, boolean forPolars) {
+    ContentsFinder(Stores stores, boolean forPython, long mostCopiedBytes) {
+        this.mostCopiedBytes = mostCopiedBytes;
         this.stores = stores;
-        this.forPolars = forPolars;
+        this.forPython = forPython;
     }
 
     /**
@@ -83,8 +99,11 @@ final class ContentsFinder {
                         fitting.files().stream(), misfits.stream().map(MisfitFile::file))
                 .toList();
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
+        misread.addAll(convertedValues.in(store.io(), convertedAmong(served, copies), FileField.of(columns)));
+        Map<String, CachedFile> present =
+                forPython ? presentCopiesOf(fitting.files(), table, store, columns) : Map.of();
         SnapshotContents.Base base =
-                new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, misfits);
+                new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, present, misfits);
         if (base.age().compareTo(SLOW) > 0) {
             LOG.log(
                     System.Logger.Level.INFO,
@@ -96,7 +115,63 @@ final class ContentsFinder {
                                     forFileStores.toMillis(),
                                     cached.size()));
         }
-        return new SnapshotContents(table, base, fitting, List.of(), Masks.of(stores, table, base, fitting), misread);
+        Masks masks = Masks.of(stores, table, base, fitting);
+        List<Misread> shown = live.among(
+                misread,
+                store.io(),
+                path -> Optional.of(path)
+                        .filter(own -> own.startsWith(store.layout().home() + "/"))
+                        .map(own -> masks.all().get(copies.getOrDefault(own, own))));
+        return new SnapshotContents(table, base, fitting, List.of(), masks, shown);
+    }
+
+    /** Only the copies of attached files have their inner fields under the table's ids. */
+    private static Map<String, Supplier<List<String>>> convertedAmong(
+            List<ServedManifest> served, Map<String, String> paths) {
+        return served.stream()
+                .flatMap(manifest -> manifest.copies().entrySet().stream())
+                .filter(copy -> copy.getValue() instanceof ConvertedCopy converted
+                        && converted.source() instanceof AttachedFileIO)
+                .map(copy -> Objects.requireNonNull(paths.get(copy.getKey())))
+                .distinct()
+                .collect(Collectors.toMap(path -> path, path -> () -> List.of(path)));
+    }
+
+    /** By their paths, what to list for the cached files that were written under an earlier schema, unless those are too large. */
+    private Map<String, CachedFile> presentCopiesOf(
+            List<CachedFile> files, Table table, IcebergStore store, Projection columns) {
+        long schemaId = table.schema().id();
+        List<CachedFile> earlier = files.stream()
+                .filter(file -> store.cache().versionOf(file.name()) < schemaId)
+                .toList();
+        outdated.keySet().retainAll(earlier.stream().map(CachedFile::path).collect(Collectors.toSet()));
+        if (earlier.isEmpty() || earlier.stream().mapToLong(CachedFile::bytes).sum() >= mostCopiedBytesOf(table)) {
+            return Map.of();
+        }
+        List<FileField> fields = FileField.of(columns).subList(0, columns.size());
+        Map<CachedFile, Copy> wanted = new LinkedHashMap<>();
+        earlier.forEach(file -> outdated.computeIfAbsent(
+                        file.path(), path -> ConvertedCopy.ifOutdated(store.io(), file.listed(), fields))
+                .ifPresent(copy -> wanted.put(file, copy)));
+        Map<UUID, Stored> stored = cachedCopies.of(
+                List.copyOf(wanted.values()), store.icebergCache().listRenumbered(schemaId), store, schemaId);
+        Map<String, CachedFile> copies = new HashMap<>();
+        wanted.forEach((file, copy) -> {
+            Stored at = Objects.requireNonNull(stored.get(copy.digest()));
+            copies.put(
+                    file.path(), new CachedFile(at.path(), file.rows(), at.bytes(), file.metrics(), file.omissions()));
+        });
+        return copies;
+    }
+
+    private long mostCopiedBytesOf(Table table) {
+        boolean isFollowed = table.sources().stream()
+                .filter(Source::showsAttachedTable)
+                .anyMatch(source -> !Snapshot.followedIn(
+                                Objects.requireNonNull(source.files().snapshot())
+                                        .metadata())
+                        .isEmpty());
+        return mostCopiedBytes / (isFollowed ? LESS_IF_FOLLOWED : 1);
     }
 
     /** @param paths is given the path of each data file's copy */
@@ -147,8 +222,8 @@ final class ContentsFinder {
                         fileStores.stream().map(source -> open(table, source)).toList());
         return fileStores.stream()
                 .map(source -> sources.computeIfAbsent(
-                                open(table, source), store -> new ExportedSource(store, forPolars))
-                        .export(source.files(), Projection.all(table, source), exported))
+                                open(table, source), store -> new ExportedSource(store, forPython))
+                        .export(source.files(), Projection.all(table, source), exported, mostCopiedBytesOf(table)))
                 .toList();
     }
 

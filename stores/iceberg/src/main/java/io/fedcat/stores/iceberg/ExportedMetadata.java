@@ -43,6 +43,11 @@ final class ExportedMetadata {
      */
     private static final String TRINO_OPTION = TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
 
+    /** PyIceberg parses this only when it reads a file by itself, which Polars does not have it do. It shows both ends of the text. */
+    private static final String PYICEBERG_OPTION = TableProperties.DEFAULT_NAME_MAPPING;
+
+    private static final List<String> FOR_NEGATIVE_ZERO = List.of(TRINO_OPTION, PYICEBERG_OPTION);
+
     /** An engine's own error says only that it could not decompress a page, so this property says why. */
     private static final String MISFIT_PROPERTY = "fedcat.misfit";
 
@@ -82,12 +87,12 @@ final class ExportedMetadata {
     }
 
     static TableMetadata allowingNegativeZero(TableMetadata exported) {
-        if (!exported.properties().containsKey(TRINO_OPTION)) {
+        if (FOR_NEGATIVE_ZERO.stream().noneMatch(exported.properties()::containsKey)) {
             return exported;
         }
         // Parsed and not built, since a builder would stamp each result with another time.
         ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(exported), node -> (ObjectNode) node);
-        ((ObjectNode) json.get("properties")).remove(TRINO_OPTION);
+        ((ObjectNode) json.get("properties")).remove(FOR_NEGATIVE_ZERO);
         return TableMetadataParser.fromJson(
                 exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
     }
@@ -136,6 +141,12 @@ final class ExportedMetadata {
                                         + " Widen the column to double. Or, if no query puts it in either, set"
                                         + " iceberg.rest-catalog.http-headers=%s:allow. See docs/iceberg-rest.md)")
                                 .formatted(field.name(), SnapshotExporter.NEGATIVE_ZERO_HEADER)));
+        if (dialect.isPython()
+                && misread.stream().anyMatch(each -> each.field().type().kind() != ColumnType.Kind.TIME)) {
+            properties.put(
+                    PYICEBERG_OPTION,
+                    "fedcat refuses -0.0 to PyIceberg, which loses it in IN lists: docs/iceberg-rest.md");
+        }
         return properties;
     }
 

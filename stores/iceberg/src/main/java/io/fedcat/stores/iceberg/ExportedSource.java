@@ -42,13 +42,13 @@ final class ExportedSource {
 
     private record Size(long rows, long bytes) {}
 
-    /** All that decides what is listed for a manifest. */
-    private record Serving(List<FileField> fields, Map<Integer, Integer> newIds) {}
+    /** For the bytes that may be copied, a smaller file counts as this large. */
+    private static final long LEAST_FILE_BYTES = 128 << 10;
 
     private final IcebergStore store;
     private final FileIO io;
     private final Layout layout;
-    private final boolean forPolars;
+    private final boolean forPython;
     private final Map<String, Checked> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
     private final Map<String, Optional<ServedManifest>> served = new HashMap<>();
@@ -56,18 +56,19 @@ final class ExportedSource {
     private final FooterScrubber footers;
     private MisreadFiles misread;
     private MisreadValueFinder values = new MisreadValueFinder();
-    private Serving serving = new Serving(List.of(), Map.of());
+    private Serving serving = new Serving(List.of(), Map.of(), Map.of(), false, false, false);
+    private List<FileField> present = List.of();
     private @Nullable Snapshot snapshot;
     private List<Listing> snapshotListings = List.of();
     private List<Schema> snapshotSchemas = List.of();
 
-    /** @param forPolars see {@link Dialect#mayBePolars} */
-    ExportedSource(IcebergStore store, boolean forPolars) {
-        this(store, store.io(), forPolars);
+    /** @param forPython see {@link Dialect#isPython} */
+    ExportedSource(IcebergStore store, boolean forPython) {
+        this(store, store.io(), forPython);
     }
 
-    ExportedSource(IcebergStore store, FileIO io, boolean forPolars) {
-        this.forPolars = forPolars;
+    ExportedSource(IcebergStore store, FileIO io, boolean forPython) {
+        this.forPython = forPython;
         this.store = store;
         this.io = io;
         this.layout = store.layout();
@@ -76,12 +77,18 @@ final class ExportedSource {
         this.attachedFiles = store.attachedFiles();
     }
 
+    /** As the other {@code export}, for a store that is too large to be copied. */
+    Export export(FileBounds bounds, Projection columns, List<FileField> exported) {
+        return export(bounds, columns, exported, 0);
+    }
+
     /**
      * @param columns all of the table's columns, in this source
      * @param exported the fields that the exported schema has for those columns
+     * @param mostCopiedBytes up to which the store {@linkplain Serving#isSmall is small}
      * @throws NotExportableException if a reader that goes by the exported schema would see other values than fedcat does
      */
-    Export export(FileBounds bounds, Projection columns, List<FileField> exported) {
+    Export export(FileBounds bounds, Projection columns, List<FileField> exported, long mostCopiedBytes) {
         loadSnapshot(bounds.snapshot());
         List<Checked> manifests = new ArrayList<>(snapshotListings.parallelStream()
                 .map(listing -> check(listing.manifest().path(), () -> listing))
@@ -103,42 +110,61 @@ final class ExportedSource {
                 .toList();
         List<FileField> own = FileField.of(columns);
         Map<Integer, Integer> newIds = new HashMap<>();
+        Map<Integer, Integer> allIds = new HashMap<>();
+        boolean isSmall = manifests.stream()
+                        .mapToDouble(manifest -> Math.max((double) manifest.entry().bytes(),
+                                (double) LEAST_FILE_BYTES * manifest.entry().files()))
+                        .sum()
+                < mostCopiedBytes;
+        boolean hasMisleadingIds = false;
         for (int i = 0; i < columns.size(); i++) {
             requireSameType(columns.source(), own.get(i), written);
+            if (own.get(i).id() == exported.get(i).id()) {
+                continue;
+            }
+            allIds.put(own.get(i).id(), exported.get(i).id());
             if (wasAddedByBoth(own.get(i), exported.get(i), manifests)) {
                 newIds.put(own.get(i).id(), exported.get(i).id());
-            } else if (own.get(i).id() != exported.get(i).id()) {
-                requireNullEitherWay(columns.source(), own.get(i), exported.get(i), manifests);
+            } else if (!isNullEitherWay(own.get(i), exported.get(i), manifests)) {
+                if (!isSmall || !isAttached()) {
+                    throw misleadingIds(columns.source(), own.get(i), exported.get(i));
+                }
+                hasMisleadingIds = true;
             }
         }
-        List<FileField> fields = own.subList(0, columns.size());
+        List<FileField> all = own.subList(0, columns.size());
+        // No attached file has a column that was added beside it, and so adding one has no footer read again.
+        List<FileField> fields = all.stream()
+                .filter(field -> isAttached()
+                        ? field.id() <= Source.LAST_OWNER_FIELD || (isSmall && forPython)
+                        : mayBeMisread(field, written))
+                .toList();
+
+        List<FileField> required = isSmall && forPython ? all : List.of();
+        allIds.keySet().retainAll(fields.stream().map(FileField::id).collect(Collectors.toSet()));
+        Serving wanted = new Serving(fields, newIds, allIds, hasMisleadingIds, isSmall, forPython);
+        if (!serving.equals(wanted) || !present.equals(required)) {
+            serving = wanted;
+            present = required;
+            served.clear();
+        }
         try {
-            return export(columns.source(), fields, newIds, manifests, written);
+            return export(columns.source(), all, manifests, written);
         } catch (MisfitFileException e) {
             throw new NotExportableException(String.valueOf(e.getMessage()));
         }
     }
 
-    private Export export(
-            String source,
-            List<FileField> columns,
-            Map<Integer, Integer> newIds,
-            List<Checked> manifests,
-            List<Schema> written) {
-        // No attached file has a column that was added beside it, and so adding one has no footer read again.
-        List<FileField> fields = columns.stream()
-                .filter(field -> isAttached() ? field.id() <= Source.LAST_OWNER_FIELD : mayBeMisread(field, written))
-                .toList();
+    private Export export(String source, List<FileField> columns, List<Checked> manifests, List<Schema> written) {
+        List<FileField> fields = serving.fields();
         AttachedFileIO attached = isAttached() ? attachedFiles.ioFor(Objects.requireNonNull(snapshot), fields) : null;
         FileIO files = attached == null ? io : attached;
         footers.check(manifests.stream().map(Checked::listing).toList(), attached);
-        requireNoneMisread(source, files, columns, manifests, written);
+        if (attached == null || !serving.isSmall()) {
+            requireNoneMisread(source, files, columns, manifests, written);
+        }
         List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(source, files, columns, manifests);
 
-        if (!serving.equals(new Serving(fields, newIds))) {
-            serving = new Serving(fields, newIds);
-            served.clear();
-        }
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ServedManifest> replaced = new ArrayList<>();
         for (Checked manifest : manifests) {
@@ -154,14 +180,14 @@ final class ExportedSource {
         ExportedManifest entry = manifest.entry();
         return attached == null
                 ? ServedManifest.ofOwn(
-                        entry, listing, layout, new AttachedFileIO(io, Map.of(), serving.fields()), forPolars)
-                : Optional.of(ServedManifest.ofAttached(entry, listing, layout, attached, serving.newIds(), forPolars));
+                        entry, listing, layout, new AttachedFileIO(io, Map.of(), serving.fields()), present)
+                : Optional.of(ServedManifest.ofAttached(entry, listing, layout, attached, serving));
     }
 
     /** Whether a manifest of fedcat's own may need a copy because of this field. */
     private boolean mayBeMisread(FileField field, List<Schema> written) {
         return (field.type().kind() == Kind.LONG && MisreadFiles.wasInt(field, written))
-                || (forPolars && field.isStoredUnderAnotherName());
+                || (forPython && field.isStoredUnderAnotherName());
     }
 
     /**
@@ -187,7 +213,7 @@ final class ExportedSource {
                 pathOf(manifest), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
         List<MisreadValueFinder.Misread> found = values.in(opener, files, fields);
         for (MisreadValueFinder.Misread each : found) {
-            if (each.found().hidesRows() && isAttached()) {
+            if (each.found().hidesRows() && isAttached() && !serving.isSmall()) {
                 throw new NotExportableException(
                         "expected files in '%s' that stock engines filter rightly; found %s, in which %s. Read this table with fedcat's plugins"
                                 .formatted(source, each.found().file(), each.describe()));
@@ -271,20 +297,20 @@ final class ExportedSource {
      * A snapshot has one field id for a column, whichever source a file is from. Another id is harmless only if no file has
      * either field, as when the column was added after a table was attached.
      */
-    private void requireNullEitherWay(String source, FileField own, FileField exported, List<Checked> manifests) {
-        for (Checked manifest : manifests) {
-            // The header settles most refusals. It cannot clear a manifest, since files keep the fields that were
-            // dropped.
-            if (manifest.written().findField(own.id()) != null
-                    || fieldsOf(manifest).contains(own.id())
-                    || fieldsOf(manifest).contains(exported.id())) {
-                throw new NotExportableException(
-                        ("expected the column '%s' to have one field id in all file stores, as an Iceberg snapshot needs; found %s in"
-                                        + " '%s', and %s in the table's own file store. Read this table with fedcat's plugins, or"
-                                        + " see \"Attached tables\" in docs/iceberg-rest.md")
-                                .formatted(own.name(), own.id(), source, exported.id()));
-            }
-        }
+    private boolean isNullEitherWay(FileField own, FileField exported, List<Checked> manifests) {
+        // The header settles most refusals. It cannot clear a manifest, since files keep dropped fields.
+        return manifests.stream()
+                .noneMatch(manifest -> manifest.written().findField(own.id()) != null
+                        || fieldsOf(manifest).contains(own.id())
+                        || fieldsOf(manifest).contains(exported.id()));
+    }
+
+    private static NotExportableException misleadingIds(String source, FileField own, FileField exported) {
+        return new NotExportableException(
+                ("expected the column '%s' to have one field id in all file stores, as an Iceberg snapshot needs; found %s in"
+                                + " '%s', and %s in the table's own file store. Read this table with fedcat's plugins, or"
+                                + " see \"Attached tables\" in docs/iceberg-rest.md")
+                        .formatted(own.name(), own.id(), source, exported.id()));
     }
 
     /** The ids of the fields that any of the manifest's files has, from their footers. */

@@ -297,6 +297,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public boolean suitsOtherDecoders(io.fedcat.stores.DataFile file, Projection columns) {
+        return attachedFiles.suitsOtherDecoders(file, columns, () -> requireLength(file));
+    }
+
+    @Override
     public FileBytes open(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
         InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path());

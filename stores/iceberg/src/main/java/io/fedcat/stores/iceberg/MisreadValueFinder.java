@@ -64,12 +64,15 @@ final class MisreadValueFinder {
                 .filter(file -> !MisreadValues.isRuledOutBy(file))
                 .distinct()
                 .collect(toConcurrentMap(Function.identity(), file -> judge(io, file, fields)));
-        // One of each kind is enough to refuse a reader.
-        Map<List<Object>, Found> kinds = new HashMap<>();
-        byFile.values().stream()
-                .flatMap(List::stream)
-                .forEach(found -> kinds.putIfAbsent(List.of(found.field(), found.hidesRows()), found));
-        return new Group(byFile, List.copyOf(kinds.values()));
+        // So many of each kind refuse a reader in any case.
+        Map<List<Object>, Integer> kinds = new HashMap<>();
+        return new Group(
+                byFile,
+                byFile.values().stream()
+                        .flatMap(List::stream)
+                        .filter(found -> kinds.merge(List.of(found.field(), found.hidesRows()), 1, Integer::sum)
+                                <= LiveMisreads.MOST_FILES + 1)
+                        .toList());
     }
 
     /** A fold lists the same files in another manifest. */

@@ -11,6 +11,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.FooterCopy;
 import io.fedcat.stores.iceberg.parquet.ListedBounds;
 import io.fedcat.stores.iceberg.parquet.NaNs;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,18 +22,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a snapshot lists in place of a manifest that it cannot list as it is. That is every attached one: PyIceberg remembers a manifest
  * list's entries by their paths, and would write ours, which have no partitions, into the owner's next snapshot.
  *
  * @param copies of those of its files that stock engines would misread, by their locations in the manifest
- * @param unbounded by the same, the fields for which it has bounds that could hide rows
+ * @param unbounded by the same, the fields for which it has bounds or counts that could hide rows
  * @param spellings the locations in the manifest that differ from the paths by which fedcat knows their files, by those paths
  */
 record ServedManifest(
@@ -47,38 +50,51 @@ record ServedManifest(
      * Empty if one of fedcat's own may be listed as it is.
      *
      * @param io for the fields that may be misread
+     * @param present those that each listed file must have, in their very types
      */
     static Optional<ServedManifest> ofOwn(
-            ExportedManifest entry, Listing listing, Layout layout, AttachedFileIO io, boolean forPolars) {
+            ExportedManifest entry, Listing listing, Layout layout, AttachedFileIO io, List<FileField> present) {
         List<FileField> fields = io.fields();
         Map<String, Copy> copies = new ConcurrentHashMap<>();
-        if (forPolars) {
+        if (!present.isEmpty()) {
+            listing.bareFiles(DataFile::copyWithoutStats).parallelStream()
+                    .forEach(file -> ConvertedCopy.ifOutdated(
+                                    io.io(),
+                                    new io.fedcat.stores.DataFile(
+                                            layout.resolve(file.location()),
+                                            file.recordCount(),
+                                            file.fileSizeInBytes(),
+                                            Map.of()),
+                                    present)
+                            .ifPresent(copy -> copies.put(file.location(), copy)));
+        }
+        if (fields.stream().anyMatch(FileField::isStoredUnderAnotherName)) {
             listing.bareFiles(DataFile::location).parallelStream().forEach(location -> {
                 AttachedFile file = io.newInputFile(layout.resolve(location));
                 if (file.footer().hasTimeUnderItsName()) {
-                    copies.put(location, FooterCopy.of(io, file, Map.of()));
+                    copies.putIfAbsent(location, FooterCopy.of(io, file, Map.of()));
                 }
             });
         }
         return copies.isEmpty() && (fields.isEmpty() || !hasMisreadBounds(listing, fields))
                 ? Optional.empty()
-                : Optional.of(
-                        new ServedManifest(listing, entry, fields, new TreeMap<>(copies), new TreeMap<>(), Map.of()));
+                : Optional.of(new ServedManifest(
+                        listing,
+                        entry,
+                        fields,
+                        new TreeMap<>(copies),
+                        new TreeMap<>(),
+                        copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed))));
     }
 
     /**
      * Reads the footer of each file.
      *
-     * @param ids the exported ids of the fields that have others in these files
      * @throws NotExportableException if a file's own footer hides a NaN
      */
     static ServedManifest ofAttached(
-            ExportedManifest entry,
-            Listing listing,
-            Layout layout,
-            AttachedFileIO io,
-            Map<Integer, Integer> ids,
-            boolean forPolars) {
+            ExportedManifest entry, Listing listing, Layout layout, AttachedFileIO io, Serving serving) {
+        Map<Integer, Integer> ids = serving.newIds();
         Map<String, Copy> copies = new ConcurrentHashMap<>();
         Map<String, Set<Integer>> unbounded = new ConcurrentHashMap<>();
         Map<String, String> spellings = new ConcurrentHashMap<>();
@@ -87,17 +103,28 @@ record ServedManifest(
                 spellings.put(layout.resolve(listed.location()), listed.location());
             }
             AttachedFile file = io.newInputFile(layout.resolve(listed.location()));
-            if (file.footer().needsConversion() || (forPolars && file.footer().hasNarrowerDecimal())) {
-                copies.put(listed.location(), ConvertedCopy.of(io, file, ids));
+            Map<FileField, NaNs> floats = io.fields().stream()
+                    .filter(field ->
+                            field.type().kind() == Kind.FLOAT || field.type().kind() == Kind.DOUBLE)
+                    .collect(Collectors.toMap(field -> field, field -> NaNs.in(io, file, listed, field)));
+            boolean converts =
+                    serving.converts(file) || (serving.isSmall() && floats.containsValue(NaNs.HIDDEN_BY_FOOTER));
+            if (converts) {
+                copies.put(listed.location(), ConvertedCopy.of(io, file, serving.allIds()));
             } else if (file.footer().differs()
-                    || (forPolars && file.footer().hasTimeUnderItsName())
+                    || (serving.forPython() && file.footer().hasTimeUnderItsName())
                     || file.footer().fieldIds().stream().anyMatch(ids::containsKey)) {
                 copies.put(listed.location(), FooterCopy.of(io, file, ids));
             }
             Set<Integer> fields = new HashSet<>(file.footer().unboundedIn(listed));
-            io.fields().stream()
-                    .filter(field -> hidesNaN(io, file, listed, field))
-                    .forEach(field -> fields.add(field.id()));
+            floats.forEach((field, found) -> {
+                if (converts || hidesNaN(listed, field, found)) {
+                    fields.add(field.id());
+                }
+            });
+            if (serving.hasMisleadingIds()) {
+                fields.addAll(serving.allIds().values());
+            }
             if (!fields.isEmpty()) {
                 unbounded.put(listed.location(), Set.copyOf(fields));
             }
@@ -133,12 +160,8 @@ record ServedManifest(
     }
 
     /** Spark would skip such a row under {@code d > 1e9}. */
-    private static boolean hidesNaN(AttachedFileIO io, AttachedFile file, DataFile listed, FileField field) {
-        if (field.type().kind() != Kind.FLOAT && field.type().kind() != Kind.DOUBLE) {
-            return false;
-        }
-        NaNs found = NaNs.in(io, file, listed, field);
-        if (found == NaNs.HIDDEN_BY_FOOTER && !file.footer().needsConversion()) {
+    private static boolean hidesNaN(DataFile listed, FileField field, NaNs found) {
+        if (found == NaNs.HIDDEN_BY_FOOTER) {
             throw new NotExportableException(
                     ("expected attached files that stock engines filter rightly; found %s, in which '%s' has a NaN that the"
                                     + " footer's bounds leave out. Read this table with fedcat's plugins")
@@ -165,12 +188,18 @@ record ServedManifest(
                 .withMetrics(new Metrics(
                         file.recordCount(),
                         file.columnSizes(),
-                        file.valueCounts(),
+                        without(hiding, file.valueCounts()),
                         // Polars fails on a file that has no map at all.
-                        Objects.requireNonNullElse(file.nullValueCounts(), Map.of()),
+                        without(hiding, file.nullValueCounts()),
                         null,
                         bounds.lower(),
                         bounds.upper()))
                 .build();
+    }
+
+    private static Map<Integer, Long> without(Set<Integer> fields, @Nullable Map<Integer, Long> counts) {
+        Map<Integer, Long> kept = new HashMap<>(Objects.requireNonNullElse(counts, Map.of()));
+        kept.keySet().removeAll(fields);
+        return kept;
     }
 }

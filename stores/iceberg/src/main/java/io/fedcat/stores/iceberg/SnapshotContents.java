@@ -11,11 +11,13 @@ import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The files that hold the rows of one cut.
@@ -32,6 +34,7 @@ record SnapshotContents(
      * @param store the table's own file store
      * @param manifests of all file stores
      * @param copies the paths that they list in place of some data files' own
+     * @param cachedCopies what is listed in place of the cached files at some paths
      */
     record Base(
             Table table,
@@ -41,9 +44,10 @@ record SnapshotContents(
             Schema schema,
             List<ExportedManifest> manifests,
             Map<String, String> copies,
+            Map<String, CachedFile> cachedCopies,
             List<MisfitFile> misfits) {
         Base with(Table withMoreFiles, List<ExportedManifest> all) {
-            return new Base(withMoreFiles, foundAtNanos, store, columns, schema, all, copies, misfits);
+            return new Base(withMoreFiles, foundAtNanos, store, columns, schema, all, copies, cachedCopies, misfits);
         }
 
         Duration age() {
@@ -53,7 +57,17 @@ record SnapshotContents(
 
     List<CachedFile> cachedFiles() {
         return Stream.concat(cover.files().stream(), base.misfits().stream().map(MisfitFile::file))
+                .map(file -> base.cachedCopies().getOrDefault(file.path(), file))
                 .toList();
+    }
+
+    /** By the paths that are listed. */
+    Map<String, RoaringBitmap> listedMasks() {
+        Map<String, RoaringBitmap> listed = masks.all();
+        base.cachedCopies()
+                .forEach((path, copy) ->
+                        Optional.ofNullable(listed.remove(path)).ifPresent(mask -> listed.put(copy.path(), mask)));
+        return listed;
     }
 
     /**

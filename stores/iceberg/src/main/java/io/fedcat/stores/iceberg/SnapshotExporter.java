@@ -32,10 +32,13 @@ public final class SnapshotExporter {
     private static final Duration REUSABLE_FOR = Duration.ofSeconds(10);
 
     /**
-     * With the value "allow", this header lets Trino read a table in which a float is -0.0. It is off because Trino then loses such rows
+     * With the value "allow", this header lets Trino and PyIceberg read a table in which a float is -0.0. It is off because Trino then loses such rows
      * in IN lists and joins. Turn it on if no query puts a float column in either. See journal/bugs/queries/trino-lost-a-float-that-was-negative-zero.md.
      */
     public static final String NEGATIVE_ZERO_HEADER = "fedcat-negative-zero";
+
+    /** Up to this size, a file store's or a cache's files are copied so that no engine misreads them. Callers wait for that after each change of schema. */
+    private static final long MOST_COPIED_BYTES = Long.getLong("fedcat.front.copied-mib", 256) << 20;
 
     /** A new base means a new snapshot. Until the old one is this old, it waits for a change that needs a new snapshot anyway. */
     private static final Duration BASE_OVERDUE_AFTER = Duration.ofSeconds(3);
@@ -49,6 +52,9 @@ public final class SnapshotExporter {
     private final NextBase nextBase;
     private @Nullable Written last;
 
+    /** The newest that is known to have been uploaded. */
+    private volatile @Nullable Written durable;
+
     /** Those of the newest cut. They may have a later base than the last snapshot, if that shows the same files. */
     private @Nullable SnapshotContents current;
 
@@ -60,9 +66,13 @@ public final class SnapshotExporter {
     }
 
     public SnapshotExporter(Stores stores, Dialect dialect) {
+        this(stores, dialect, MOST_COPIED_BYTES);
+    }
+
+    SnapshotExporter(Stores stores, Dialect dialect, long mostCopiedBytes) {
         this.dialect = dialect;
         this.stores = stores;
-        this.finder = new ContentsFinder(stores, dialect.mayBePolars());
+        this.finder = new ContentsFinder(stores, dialect.isPython(), mostCopiedBytes);
         this.nextBase = new NextBase(stores, finder);
     }
 
@@ -93,8 +103,12 @@ public final class SnapshotExporter {
             last = null;
             current = null;
         }
-        SnapshotContents extended =
-                current == null || oldestHeld.isEmpty() ? null : extend(current, table, oldestHeld.getAsLong());
+        if (last != null && last.metadata().isDone()) {
+            durable = last;
+        }
+        SnapshotContents extended = current == null || oldestHeld.isEmpty() || wasDeleted()
+                ? null
+                : extend(current, table, oldestHeld.getAsLong());
         SnapshotContents contents = extended == null ? findAnew(table) : extended;
         current = contents;
         if (last == null || !showsTheSame(last.contents(), contents) || (extended == null && !isPresent(last))) {
@@ -122,7 +136,19 @@ public final class SnapshotExporter {
         if (writer == null || writer.age().compareTo(REUSABLE_FOR) > 0) {
             writer = new SnapshotWriter(contents.base().store(), Objects.requireNonNull(uploads), dialect);
         }
-        return new Written(contents, writer.write(contents), writer.firstList());
+        Written written = new Written(contents, writer.write(contents), writer.firstList());
+        var unused = written.metadata().thenRun(() -> durable = written);
+        return written;
+    }
+
+    /** Whether the cache has gone since an earlier snapshot. It waits for no upload. */
+    private boolean wasDeleted() {
+        Written earlier = durable;
+        if (earlier == null || isPresent(earlier)) {
+            return false;
+        }
+        durable = null;
+        return true;
     }
 
     private SnapshotContents findAnew(Table table) {

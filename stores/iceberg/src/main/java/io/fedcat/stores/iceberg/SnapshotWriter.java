@@ -81,7 +81,7 @@ final class SnapshotWriter {
                         writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
             }
             manifests.add(deletes.manifestOf(
-                    contents.masks().all(),
+                    contents.listedMasks(),
                     dialect.readsDeletionVectors() && hasDeletes(table),
                     table.changedAt(),
                     suffix -> newFile(shared, table, suffix)));

@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -187,7 +190,7 @@ class AttachedTableTest {
     @Test
     void anEngineThatGoesByTheBoundsOfAManifestStillFindsItsNaN() throws Exception {
         Table table = tableOver(doubles("unnest([1.5, 'NaN'::DOUBLE])", footer -> {}));
-        TableMetadata exported = new SnapshotExporter(stores).export(table);
+        TableMetadata exported = ofLargeTables().export(table);
 
         try (CloseableIterable<FileScanTask> planned = new BaseTable(
                         new StaticTableOperations(exported, new LocalFileIO()), "exported")
@@ -213,7 +216,7 @@ class AttachedTableTest {
                         .getMeta_data()
                         .setStatistics(new Statistics().setMin_value(bound).setMax_value(bound))));
 
-        Throwable refusal = catchThrowable(() -> new SnapshotExporter(stores).export(table));
+        Throwable refusal = catchThrowable(() -> ofLargeTables().export(table));
 
         if (refused) {
             assertThat(refusal).isInstanceOf(NotExportableException.class).hasMessageContainingAll("NaN", "plugins");
@@ -269,6 +272,62 @@ class AttachedTableTest {
         for (TableMetadata served : List.of(exported, allowed)) {
             assertThat(Path.of(served.metadataFileLocation())).hasContent(TableMetadataParser.toJson(served));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NaN", "-0.0", "0.0"})
+    void aSmallTableThatEnginesWouldMisreadIsShownAsCopiesWithoutBounds(String value) throws Exception {
+        Table table = tableOver(doubles("unnest([1.5, '%s'::DOUBLE])".formatted(value), footer -> {}));
+
+        try (CloseableIterable<FileScanTask> planned = new BaseTable(
+                        new StaticTableOperations(new SnapshotExporter(stores).export(table), new LocalFileIO()),
+                        "exported")
+                .newScan()
+                .filter(Expressions.equal("delta", -0.0))
+                .planFiles()) {
+            assertThat(planned)
+                    .singleElement()
+                    .matches(task -> task.file().location().contains("/renumbered/"));
+        }
+    }
+
+    @Test
+    void trinoAndFlinkAreRefusedANegativeZeroInsideAnAttachedStruct() throws Exception {
+        PlainIceberg theirs = new PlainIceberg(TableMetadata.newTableMetadata(
+                new Schema(optional(1, "delta", Types.StructType.of(optional(2, "f", Types.FloatType.get())))),
+                PartitionSpec.unpartitioned(),
+                directory.resolve("theirs").toString(),
+                Map.of()));
+        theirs.table()
+                .newAppend()
+                .appendFile(theirs.file(
+                        "a.parquet",
+                        "",
+                        "{f: '-0.0'::float} delta",
+                        ", FIELD_IDS {delta: {__duckdb_field_id: 1, f: 2}}"))
+                .commit();
+        Table table = tableOver(theirs);
+        Column nested = new Column(
+                1, "delta", ColumnType.parse("struct<f: float>").numbered(() -> NestedType.FIRST_ID + 1), false);
+
+        assertThat(new SnapshotExporter(stores)
+                        .export(table.with(1, new io.fedcat.model.schema.Schema(1, List.of(nested)), table.sources()))
+                        .properties())
+                .containsKeys(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, "split-lookback");
+    }
+
+    @Test
+    void aLargeTableIsShownOnlyIfItsFieldIdsCannotMislead() throws Exception {
+        append(partitionedTable(2), "a.parquet", 700);
+        Fixture attached = attach();
+
+        assertThatThrownBy(() -> new ExportedSource((IcebergStore) store(attached), false)
+                        .export(attached.source().files(), attached.all(), FileField.of(events().all())))
+                .hasMessageContaining("one field id in all file stores");
+    }
+
+    private SnapshotExporter ofLargeTables() {
+        return new SnapshotExporter(stores, Dialect.USUAL, 0);
     }
 
     private TableMetadata exportOwn(double delta, float ratio) {

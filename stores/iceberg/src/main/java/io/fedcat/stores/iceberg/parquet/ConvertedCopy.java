@@ -1,22 +1,27 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.Copy.Stored;
 import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 
 /**
- * The rows of an attached file, written again as fedcat writes its own. Stock engines would compare milliseconds with microseconds,
+ * The rows of a file, written again as fedcat writes its own under the present schema. Stock engines would compare milliseconds with microseconds,
  * take nanoseconds for them, or give an unsigned number a sign.
  *
+ * @param read as the file has them
  * @param fields as the copy has them
  */
-public record ConvertedCopy(AttachedFileIO source, String location, long rows, List<FileField> fields, UUID digest)
+public record ConvertedCopy(
+        FileIO source, io.fedcat.stores.DataFile original, List<FileField> read, List<FileField> fields, UUID digest)
         implements Copy {
     /** @param ids the new ids by the old ones */
     public static ConvertedCopy of(AttachedFileIO source, AttachedFile file, Map<Integer, Integer> ids) {
@@ -24,7 +29,23 @@ public record ConvertedCopy(AttachedFileIO source, String location, long rows, L
                 .map(field -> new FileField(ids.getOrDefault(field.id(), field.id()), field.name(), field.type()))
                 .toList();
         UUID digest = Copy.digestOf(FooterCopy.of(source, file, ids).digest() + " " + fields);
-        return new ConvertedCopy(source, file.location(), file.footer().rows(), fields, digest);
+        return new ConvertedCopy(
+                source,
+                new io.fedcat.stores.DataFile(file.location(), file.footer().rows(), 0, Map.of()),
+                source.fields(),
+                fields,
+                digest);
+    }
+
+    /** For one of fedcat's own files. It is empty if that has each of these fields in its very type. The copy has the origins, by which a purge finds it. */
+    public static Optional<ConvertedCopy> ifOutdated(
+            FileIO io, io.fedcat.stores.DataFile file, List<FileField> fields) {
+        Map<Integer, ColumnType> stored = OwnFooter.of(io.newInputFile(file.path(), file.bytes())).columns().stream()
+                .collect(Collectors.toMap(FileField::id, FileField::type));
+        return fields.stream().allMatch(field -> field.type().equals(stored.get(field.id())))
+                ? Optional.empty()
+                : Optional.of(new ConvertedCopy(
+                        io, file, fields, FileField.withOrigin(fields), Copy.digestOf(file.path() + " " + fields)));
     }
 
     /** A file gets its checksum in its name when it is complete. */
@@ -44,9 +65,8 @@ public record ConvertedCopy(AttachedFileIO source, String location, long rows, L
 
     @Override
     public Stored writeTo(FileIO io, String start) {
-        io.fedcat.stores.DataFile original = new io.fedcat.stores.DataFile(location, rows, 0, Map.of());
-        try (BatchReader batches =
-                ParquetReader.throughDuckDb(source, original, FileField.withOrigin(source.fields()))) {
+
+        try (BatchReader batches = ParquetReader.open(source, original, FileField.withOrigin(read))) {
             DataFile written = new ParquetWriter(io, fields, () -> start + ".parquet").writeOne(batches);
             return new Stored(written.location(), written.fileSizeInBytes());
         }

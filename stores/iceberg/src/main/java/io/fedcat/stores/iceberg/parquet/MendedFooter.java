@@ -10,11 +10,13 @@ import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.iceberg.parquet.StoredType.Fit;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +26,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -41,6 +44,8 @@ public final class MendedFooter {
     static final int FIRST_SPARE_ID = 2_100_000_000;
 
     private static final int INT96_BYTES = 12;
+    private static final Set<CompressionCodec> USUAL_CODECS = EnumSet.of(
+            CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.GZIP, CompressionCodec.ZSTD);
     private static final String LACKS_DEFAULT = "that it lacks a field whose initial default would read as null";
 
     /** Writers describe their fields again under these keys, and a reader could go by that. */
@@ -61,7 +66,9 @@ public final class MendedFooter {
     private boolean differs;
     private boolean hasSplitBytes;
     private boolean hasTimeUnderItsName;
-    private boolean hasNarrowerDecimal;
+    private boolean lacksField;
+    private boolean hasRareCodec;
+    private final Set<Kind> widened = EnumSet.noneOf(Kind.class);
 
     /**
      * @param metadata is changed
@@ -78,6 +85,7 @@ public final class MendedFooter {
         for (FileField field : fields) {
             int holders = byId.getOrDefault(field.id(), List.of()).size();
             TopField found = topById.get(field.id());
+            lacksField |= holders == 0;
             if (holders == 1 && found != null && field.type() instanceof NestedType) {
                 mendNested(field, found, new FieldNotes(ids));
             } else if (holders == 1 && found != null) {
@@ -121,9 +129,25 @@ public final class MendedFooter {
         return hasTimeUnderItsName;
     }
 
-    /** Whether a decimal has fewer digits than its column. Polars fails on that. */
-    public boolean hasNarrowerDecimal() {
-        return hasNarrowerDecimal;
+    /** Whether a column of this kind is stored in a narrower type. */
+    public boolean hasNarrower(Kind kind) {
+        return widened.contains(kind);
+    }
+
+    /** Whether it lacks any of the fields, or has one in a narrower type. */
+    public boolean isOutdated() {
+        return lacksField || !widened.isEmpty();
+    }
+
+    /** Whether the decoders of Spark and Trino can read the columns. Trino's finds chunks by their names in lower case. */
+    public boolean suitsOtherDecoders() {
+        return !hasRareCodec
+                && !hasSplitBytes
+                && top.stream()
+                                .map(field -> field.element().getName().toLowerCase(Locale.ROOT))
+                                .distinct()
+                                .count()
+                        == top.size();
     }
 
     /** What the file has in place of each field that cannot be read, by its id. */
@@ -289,8 +313,15 @@ public final class MendedFooter {
             return;
         }
 
-        hasNarrowerDecimal |= field.type().kind() == Kind.DECIMAL
-                && found.element().getPrecision() < field.type().precision();
+        Kind kind = field.type().kind();
+        if ((kind == Kind.DECIMAL
+                        && found.element().getPrecision() < field.type().precision())
+                || (kind == Kind.LONG && found.element().getType() == Type.INT32)
+                || (kind == Kind.DOUBLE && found.element().getType() == Type.FLOAT)) {
+            widened.add(kind);
+        }
+        hasRareCodec |=
+                !chunksAt(found.chunk()).stream().map(ColumnMetaData::getCodec).allMatch(USUAL_CODECS::contains);
         if (fit == Fit.CONVERTED || fit == Fit.NANOS) {
             converted.put(found, stored);
         }

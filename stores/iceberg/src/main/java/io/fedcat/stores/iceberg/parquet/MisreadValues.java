@@ -3,7 +3,10 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.model.schema.ColumnType.Kind;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.NumberColumn;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,6 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -19,6 +23,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the fields of a file that hold a value which a stock engine gets wrong, however the file was written.
@@ -81,6 +86,22 @@ public final class MisreadValues {
                                     && footer.chunksOf(field.id()).stream()
                                             .anyMatch(Misreadings::mayBeSkippedForNegativeZero)))
                     .toList();
+        }
+    }
+
+    /** Whether a row outside the mask may hold such a value, in a field of one of fedcat's own files. */
+    public static boolean isLive(FileIO io, String location, FileField field, RoaringBitmap mask) {
+        OwnFooter footer = OwnFooter.of(io.newInputFile(location));
+        if (footer.columns().stream().noneMatch(column -> column.id() == field.id())) {
+            return true;
+        }
+        DataFile file =
+                new DataFile(location, footer.rows(), io.newInputFile(location).getLength(), Map.of());
+        try (BatchReader batches = ParquetReader.open(io, file, FileField.withOrigin(List.of(field)))
+                .map(batch -> batch.filter(row -> !mask.contains((int) batch.position(row))
+                        && !batch.column(0).isNull(row)
+                        && isAmong(new long[] {((NumberColumn) batch.column(0)).bits(row)}, 1, field)))) {
+            return batches.next() != null;
         }
     }
 

@@ -48,6 +48,19 @@ public final class Misreadings {
         }
     }
 
+    /** Whether some engine may lose rows of somebody else's file, under some filter. Iceberg's readers tell -0.0 from 0.0 also in a constant. */
+    public static boolean mayOccurIn(InputFile input, List<FileField> fields) {
+        try (CheckedFile file = CheckedFile.open(input)) {
+            ParquetFooter footer = file.footer();
+            return fields.stream()
+                    .anyMatch(field -> footer.chunksOf(field.id()).stream()
+                            .anyMatch(chunk ->
+                                    in(chunk, field.type().kind(), false).isPresent()
+                                            || ((chunk.getType() == Type.FLOAT || chunk.getType() == Type.DOUBLE)
+                                                    && mayHoldZero(chunk))));
+        }
+    }
+
     /** Says, for people, which decimal the file has in a narrower type than its column now. Polars fails on such a file. */
     public static Optional<String> narrowerDecimalIn(InputFile input, List<FileField> fields) {
         List<FileField> decimals = fields.stream()
