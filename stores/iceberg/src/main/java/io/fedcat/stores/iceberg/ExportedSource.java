@@ -112,7 +112,8 @@ final class ExportedSource {
         Map<Integer, Integer> newIds = new HashMap<>();
         Map<Integer, Integer> allIds = new HashMap<>();
         boolean isSmall = manifests.stream()
-                        .mapToDouble(manifest -> Math.max((double) manifest.entry().bytes(),
+                        .mapToDouble(manifest -> Math.max(
+                                (double) manifest.entry().bytes(),
                                 (double) LEAST_FILE_BYTES * manifest.entry().files()))
                         .sum()
                 < mostCopiedBytes;

@@ -23,6 +23,14 @@ import org.apache.iceberg.io.InputFile;
 public record ConvertedCopy(
         FileIO source, io.fedcat.stores.DataFile original, List<FileField> read, List<FileField> fields, UUID digest)
         implements Copy {
+    /** In the name of a copy of one of fedcat's own files, before the {@linkplain #stemOf stem} of that. A purge deletes it with that file. */
+    public static final String OF = ".of.";
+
+    /** The part of a file's name before the first dot, which no other file of its store has. */
+    public static String stemOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1).split("\\.", 2)[0];
+    }
+
     /** @param ids the new ids by the old ones */
     public static ConvertedCopy of(AttachedFileIO source, AttachedFile file, Map<Integer, Integer> ids) {
         List<FileField> fields = source.fields().stream()
@@ -37,7 +45,7 @@ public record ConvertedCopy(
                 digest);
     }
 
-    /** For one of fedcat's own files. It is empty if that has each of these fields in its very type. The copy has the origins, by which a purge finds it. */
+    /** For one of fedcat's own files. It is empty if that has each of these fields in its very type.  */
     public static Optional<ConvertedCopy> ifOutdated(
             FileIO io, io.fedcat.stores.DataFile file, List<FileField> fields) {
         Map<Integer, ColumnType> stored = OwnFooter.of(io.newInputFile(file.path(), file.bytes())).columns().stream()
@@ -66,8 +74,9 @@ public record ConvertedCopy(
     @Override
     public Stored writeTo(FileIO io, String start) {
 
+        String name = start + (source instanceof AttachedFileIO ? "" : OF + stemOf(original.path())) + ".parquet";
         try (BatchReader batches = ParquetReader.open(source, original, FileField.withOrigin(read))) {
-            DataFile written = new ParquetWriter(io, fields, () -> start + ".parquet").writeOne(batches);
+            DataFile written = new ParquetWriter(io, fields, () -> name).writeOne(batches);
             return new Stored(written.location(), written.fileSizeInBytes());
         }
     }
