@@ -1,6 +1,6 @@
 # An absent column let an attachment double rows
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: outside/57.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: outside/57.
 
 Found by an independent test of the clients and connectors.
 
@@ -9,7 +9,8 @@ Found by an independent test of the clients and connectors.
 
 **Cause.** SharedKeys and Overlaps compare all columns of a table without a key, also those that are null in the attached rows by definition.
 
-**Fix.** None yet.
+**Fix.** They are compared by the columns that the attached table has.
 
-**Test.** `harness/known-issues/outside/57-an-absent-column-lets-an-attachment-double-rows.py`. In the control, the table has no such column, and the
-attachment is refused.
+**Test.** `AttachedTableIT.anAbsentColumnHidesNoOverlapInATableWithoutAKey`.
+
+**Cost.** None.

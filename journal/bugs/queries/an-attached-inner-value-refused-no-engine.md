@@ -1,6 +1,6 @@
 # A misread value inside an attached struct refused no engine
 
-Date: 2027-01-09. Area: queries. Status: fixed. Ids: engines/07, engines/51.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: engines/07.
 
 Found by independent tests of the engines.
 

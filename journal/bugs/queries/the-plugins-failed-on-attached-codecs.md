@@ -1,6 +1,6 @@
 # The plugins failed on attached codecs
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: engines/50.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: engines/50.
 
 Found by an independent test of the clients and connectors.
 
@@ -10,6 +10,8 @@ P122 (in every reader) and P126 (other writers' files are converted or refused).
 
 **Cause.** TableScan.wholeFileOf gives each flat file to the engine's own decoder, without a look at its codecs and encodings.
 
-**Fix.** None yet.
+**Fix.** Such files are read as nested ones are, by fedcat.
 
-**Test.** `harness/known-issues/engines/50-the-plugins-fail-on-attached-codecs.py`. In the control, the codec is zstd.
+**Test.** `OtherWritersLongIT.everyEngineReadsRareCodecsAndNamesThatDifferOnlyInCase`.
+
+**Cost.** A worker reads an attached file's footer once more, and reads such a file on one thread.

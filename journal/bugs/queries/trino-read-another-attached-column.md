@@ -1,6 +1,6 @@
 # Trino read another attached column
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: engines/59.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: engines/59.
 
 Found by an independent test of the clients and connectors.
 
@@ -10,6 +10,8 @@ the plugin for Spark give its values. fedcat's connector for Trino gives those o
 **Cause.** Footer.read in engines/trino finds the field by its id, but Trino's reader has put all names in lower case, and finds a field's chunks by
 that path.
 
-**Fix.** None yet.
+**Fix.** Such files are read as nested ones are, by fedcat.
 
-**Test.** `harness/known-issues/engines/59-trino-reads-another-attached-column.py`. In the control, the first field is named legacy.
+**Test.** `OtherWritersLongIT.everyEngineReadsRareCodecsAndNamesThatDifferOnlyInCase`.
+
+**Cost.** A worker reads an attached file's footer once more, and reads such a file on one thread.
