@@ -10,11 +10,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.workers.event.Step;
@@ -74,6 +78,23 @@ class PurgeIT extends OnOwnCatalog {
             delete(5);
             shipments.move(ROWS, FILES);
         }
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "")).isEmpty();
+    }
+
+    @Test
+    void aFrontsCopiesOfAFileAndAManifestGoWithTheirOriginalsAndNoSooner() throws IOException {
+        insert("plain", 1);
+        insert(SECRET, 2);
+        shipments.alter(new SchemaEdit.Add("remark", ColumnType.parse("string")));
+        Table table = shipments.table();
+        new SnapshotExporter(shipments.stores(), new Dialect(true, false, true, false, true)).export(table);
+        assertThat(holders(FILES, "/renumbered/")).hasSize(2);
+
+        shipments.stores().files(table, table.source(FILES)).inventory().deleteCopiesOfDeletedFiles();
+        assertThat(holders(FILES, "/renumbered/")).hasSize(2);
+        delete(2);
 
         assertThat(purge().stuck()).isEmpty();
         assertThat(holders(FILES, "")).isEmpty();

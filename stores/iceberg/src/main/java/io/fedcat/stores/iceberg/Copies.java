@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.iceberg.parquet.Copy;
 import io.fedcat.stores.iceberg.parquet.Copy.Stored;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -20,6 +22,11 @@ import java.util.stream.Collectors;
  */
 final class Copies {
     private static final Pattern DIGEST = Pattern.compile("_([\\p{XDigit}-]{36})\\.[^/]*$");
+
+    /** In the name of a copy of one of fedcat's own files, before the stem of that. A purge deletes it with its original. */
+    private static final String OF = ".of.";
+
+    private static final int LONGEST_STEM = 80;
 
     private final int checkedAtOnce;
     private final Duration betweenChecks;
@@ -60,8 +67,26 @@ final class Copies {
                 .filter(copy -> !stored.containsKey(copy.digest()))
                 .forEach(copy -> all.put(
                         copy.digest(),
-                        copy.writeTo(home.io(), home.icebergCache().newRenumbered(schemaId, "_" + copy.digest()))));
+                        copy.writeTo(home.io(), home.icebergCache().newRenumbered(schemaId, suffixOf(copy, home)))));
         return all;
+    }
+
+    /** The start of a file's name, up to the first dot. No other file of fedcat's has the same. */
+    static String stemOf(String path) {
+        String stem = Layout.nameOf(path).split("\\.", 2)[0];
+        return stem.substring(0, Math.min(stem.length(), LONGEST_STEM));
+    }
+
+    /** Empty unless the name is that of a copy of one of fedcat's own files. */
+    static Optional<String> stemOfOriginal(String name) {
+        int at = name.indexOf(OF);
+        return at < 0 ? Optional.empty() : Optional.of(stemOf(name.substring(at + OF.length())));
+    }
+
+    private static String suffixOf(Copy copy, IcebergStore home) {
+        boolean isOwn = copy.location().startsWith(home.layout().home() + "/")
+                || FileToken.of(Layout.nameOf(copy.location())).isPresent();
+        return "_" + copy.digest() + (isOwn ? OF + stemOf(copy.location()) : "");
     }
 
     private void checkSome(List<? extends Copy> copies, Map<UUID, Stored> stored, IcebergStore home) {

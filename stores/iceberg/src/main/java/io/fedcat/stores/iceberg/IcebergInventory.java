@@ -7,12 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** Only manifests lead to former locations, so all are read once, when it is made. */
 final class IcebergInventory implements FileInventory {
-    /** In the name of a front's copy of one of the table's own files, it comes before that file's name. */
-    static final String COPY_OF = ".of.";
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -52,12 +51,15 @@ final class IcebergInventory implements FileInventory {
     @Override
     public void deleteCopiesOfDeletedFiles() {
         String directory = layout.home() + "/cache/renumbered/";
-        Set<String> copies = new DataFileCensus(io, layout).namesIn(directory);
-        Set<String> left = filesOfRows().stream().map(Layout::nameOf).collect(Collectors.toSet());
+        DataFileCensus census = new DataFileCensus(io, layout);
+        Set<String> copies = census.namesIn(directory);
+        Set<String> left = Stream.concat(filesOfRows().stream(), census.namesIn(layout.metadataDirectory()).stream())
+                .map(Copies::stemOf)
+                .collect(Collectors.toSet());
         try {
             copies.stream()
-                    .filter(name -> name.contains(COPY_OF)
-                            && !left.contains(name.substring(name.indexOf(COPY_OF) + COPY_OF.length())))
+                    .filter(name ->
+                            !Copies.stemOfOriginal(name).map(left::contains).orElse(true))
                     .forEach(name -> io.deleteFile(directory + name));
         } catch (RuntimeException e) {
             // Each FileIO has exceptions of its own.

@@ -20,7 +20,8 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 
 /** A {@link ServedManifest} as a file, whose name ends with its checksum and its length. */
-record ManifestCopy(UUID digest, Supplier<Schema> schema, Supplier<List<DataFile>> files) implements Copy {
+record ManifestCopy(String location, UUID digest, Supplier<Schema> schema, Supplier<List<DataFile>> files)
+        implements Copy {
     @Override
     public boolean isWhole(Stored found) {
         return found.path().endsWith(lengthInName(found.bytes()));

@@ -144,6 +144,7 @@ record ServedManifest(
         StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields);
         copies.values().forEach(copy -> content.append(stored.get(copy.digest())));
         return new ManifestCopy(
+                listing.manifest().path(),
                 Copy.digestOf(content.toString()),
                 listing::schema,
                 () -> listing.wholeFiles().stream()

@@ -23,14 +23,6 @@ import org.apache.iceberg.io.InputFile;
 public record ConvertedCopy(
         FileIO source, io.fedcat.stores.DataFile original, List<FileField> read, List<FileField> fields, UUID digest)
         implements Copy {
-    /** In the name of a copy of one of fedcat's own files, before the {@linkplain #stemOf stem} of that. A purge deletes it with that file. */
-    public static final String OF = ".of.";
-
-    /** The part of a file's name before the first dot, which no other file of its store has. */
-    public static String stemOf(String path) {
-        return path.substring(path.lastIndexOf('/') + 1).split("\\.", 2)[0];
-    }
-
     /** @param ids the new ids by the old ones */
     public static ConvertedCopy of(AttachedFileIO source, AttachedFile file, Map<Integer, Integer> ids) {
         List<FileField> fields = source.fields().stream()
@@ -56,6 +48,11 @@ public record ConvertedCopy(
                         io, file, fields, FileField.withOrigin(fields), Copy.digestOf(file.path() + " " + fields)));
     }
 
+    @Override
+    public String location() {
+        return original.path();
+    }
+
     /** A file gets its checksum in its name when it is complete. */
     @Override
     public boolean isWhole(Stored found) {
@@ -74,9 +71,8 @@ public record ConvertedCopy(
     @Override
     public Stored writeTo(FileIO io, String start) {
 
-        String name = start + (source instanceof AttachedFileIO ? "" : OF + stemOf(original.path())) + ".parquet";
         try (BatchReader batches = ParquetReader.open(source, original, FileField.withOrigin(read))) {
-            DataFile written = new ParquetWriter(io, fields, () -> name).writeOne(batches);
+            DataFile written = new ParquetWriter(io, fields, () -> start + ".parquet").writeOne(batches);
             return new Stored(written.location(), written.fileSizeInBytes());
         }
     }

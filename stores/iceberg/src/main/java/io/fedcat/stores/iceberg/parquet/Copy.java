@@ -11,6 +11,9 @@ public interface Copy {
     /** Where a copy has been written. */
     record Stored(String path, long bytes) {}
 
+    /** Of the original. */
+    String location();
+
     /** Of all that decides the content, so that any front can use what another wrote. */
     UUID digest();
 
