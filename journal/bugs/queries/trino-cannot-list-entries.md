@@ -1,0 +1,15 @@
+# Stock Trino fails on `$entries`
+
+Date: 2027-01-09. Area: queries. Status: open. Ids: engines/13.
+
+Found by an independent test of the engines.
+
+**How it showed.** Through the front, that metadata table fails with an internal error for any table that has a row.
+
+**Cause.** Probably the manifests' statistics for the origin fields, which the exported schema lacks.
+
+**What was tried.** No change was made. The front lists a store's manifests as they are, and would have to copy every one of them, for every caller.
+
+**Test.** The script `engines/13` in `harness/known-issues`.
+
+**Cost.** None.
