@@ -1,5 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
+import io.fedcat.model.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,7 +30,7 @@ final class PythonChecker implements AutoCloseable {
     List<String> differences(TableModel model, OptionalLong version) {
         String name = version.isPresent() ? table + "-at-" + version.getAsLong() : table;
         List<String> differences = new ArrayList<>(differencesIn(Dialect.PYICEBERG, name, model));
-        differences.addAll(differencesIn(Dialect.POLARS, name, model));
+        differences.addAll(differencesIn(Dialect.POLARS, name, withoutWidenedDecimals(model)));
         return differences;
     }
 
@@ -45,7 +46,7 @@ final class PythonChecker implements AutoCloseable {
                 .limit(scans)
                 .filter(scan -> reader != Dialect.POLARS || !hasNaN(scan.where().tree()))
                 .filter(scan ->
-                        reader != Dialect.PYICEBERG || !mayBeNotIn(scan.where().tree()));
+                        reader != Dialect.PYICEBERG || !isNegated(scan.where().tree()));
         Stream.concat(Stream.of(new Query.Select(model.names(), Condition.ALWAYS)), filtered)
                 .forEach(scan ->
                         differences.addAll(checker.check(reader, scan, model, () -> readers.scan(reader, name, scan))));
@@ -64,9 +65,9 @@ final class PythonChecker implements AutoCloseable {
         return differences;
     }
 
-    /** PyIceberg lets a null pass NOT IN, in any Iceberg table. */
-    private static boolean mayBeNotIn(Condition.Tree condition) {
-        return uses(condition, "NOT") && uses(condition, "IN");
+    /** PyIceberg lets a null pass such a condition if the row's file lacks the column. */
+    private static boolean isNegated(Condition.Tree condition) {
+        return uses(condition, "NOT") || uses(condition, "<>");
     }
 
     /** Polars fails on such a constant, in any Iceberg table. */
@@ -78,6 +79,13 @@ final class PythonChecker implements AutoCloseable {
     private static boolean uses(Condition.Tree condition, String operator) {
         return condition.operator().equals(operator)
                 || condition.parts().stream().anyMatch(part -> uses(part, operator));
+    }
+
+    /** Polars fails on these until the folder has rewritten their files, which the other readers are to see as they are. */
+    private static TableModel withoutWidenedDecimals(TableModel model) {
+        return model.type("cost").equals(ColumnType.decimal(9, 2))
+                ? model
+                : model.drop("cost").drop("price");
     }
 
     /** PyIceberg cannot tell a null list of structs from an empty one. */
