@@ -57,7 +57,11 @@ final class BackUpAndRestore implements Step {
         world.restore(backup.file(), world.model().at(version));
         long first = world.observer().version();
         laterRows.owe(
-                world, lost, inLog, !log.equals(world.sourceOf(SourceKind.LOG).location()));
+                world,
+                lost,
+                inLog,
+                log,
+                !log.equals(world.sourceOf(SourceKind.LOG).location()));
         world.observer().look();
 
         Job.Exit check = world.operateAfterCrash("backup check @");

@@ -36,9 +36,10 @@ final class LaterRows {
     /**
      * @param status which write of the row it was
      * @param since the first version of the restore that took it
-     * @param onlyInLog whether it had not left the log by then
+     * @param onlyInLog the location of the log that it had not left by then, if any
      */
-    private record Owed(long id, String status, long since, boolean onlyInLog) {}
+    private record Owed(
+            long id, String status, long since, @Nullable String onlyInLog) {}
 
     private final List<Owed> owed = new ArrayList<>();
     private int storesGoneBack;
@@ -48,14 +49,14 @@ final class LaterRows {
      *
      * @param leavesLog whether the backup is from before the log was attached. Nothing leads the restored table to such a log.
      */
-    void owe(World world, State lost, List<Long> inLog, boolean leavesLog) {
+    void owe(World world, State lost, List<Long> inLog, String log, boolean leavesLog) {
         forgiveIfAStoreWentBack(world);
         owed.removeIf(row -> lost.statuses().contains(row.status));
         long since = world.observer().version();
         lost.rows()
-                .forEach((id, row) -> owed.add(
-                        new Owed(id, String.valueOf(row.get(Column.STATUS.serial())), since, inLog.contains(id))));
-        owed.removeIf(row -> leavesLog && row.onlyInLog);
+                .forEach((id, row) -> owed.add(new Owed(
+                        id, String.valueOf(row.get(Column.STATUS.serial())), since, inLog.contains(id) ? log : null)));
+        owed.removeIf(row -> leavesLog && log.equals(row.onlyInLog));
     }
 
     void exportAndPerhapsDiscard(World world) {
