@@ -31,6 +31,8 @@ Rare facts, such as the last truncation, lie among the graves as marks, under de
 | Let a tombstone bury its row's order | After put 1, tombstone, put 5, its replay would bury 5. So a repeated tombstone still deletes. |
 | Store an open grave as the order just below | A second delete could not tell it from a true grave there, which is usual with version numbers. |
 
+A delete, a row and a delete of one order close the grave. So a replay of a delete and a row of one order takes that row out, and sets it aside: those are the same four records.
+
 ## What the enumeration found
 
 `KeyHistoriesIT` plays all 6,561 histories of four steps on one table, and then replays each one's records. It found a fault in the first version: a lowering replaced a delete's grave of the same order,

@@ -178,6 +178,23 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
     }
 
     @Test
+    void aStoppedLanesBacklogHoldsNoOtherLaneBack() throws IOException {
+        createKeyed("halted", 2, "{name: id, type: long, key: true}", "{}");
+        String bad = rowWithId("x".repeat(200_000));
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer();
+                Stores stores = new Stores()) {
+            IntStream.range(0, 400)
+                    .mapToObj(i -> new ProducerRecord<>("halted", 0, now + i, "0", bad))
+                    .forEach(record -> send(producer, record));
+            send(producer, "halted", 1, "1", rowWithId("1"));
+            producer.flush();
+            run("publisher --once shop.halted");
+            assertThat(rowsOf(stores, "shop.halted")).containsOnlyKeys("1");
+        }
+    }
+
+    @Test
     void aTombstoneMayNameTheKeyColumns() throws IOException {
         createKeyed(
                 "lines",

@@ -74,6 +74,7 @@ class UpsertCommandIT extends LoadedTables {
                 "{'id':3,'version':0,'fedcat:op':'d'}");
         run("mover --once --leave 0s --from log --to files", table).text();
         run("table upsert --order-by version --drop-duplicates", table).text();
+        ingest(FIRST);
         assertThat(rows()).containsExactly("3,placed");
     }
 

@@ -123,6 +123,30 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     @Test
+    void aRecordThatArrivesAfterAHigherTruncationIsKept() {
+        send(change("t", 900, ""), change("r", 10, "'id':1"), change("c", 20, "'id':2"));
+        assertThat(table().edits().setAside()).isEqualTo(2);
+    }
+
+    @Test
+    void aStatementsOwnRowIsNoSecondRowOfTheSource() {
+        sql("INSERT INTO @ (id, status) VALUES (1, 'own')");
+        send(change("c", 10, "'id':1,'status':'brief'"), change("d", 11, "'id':1,'status':'brief'"));
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void aNullForALongArrayInJsonIsBelievedOnlyIfTheOldKeysDeleteHasIt() {
+        add("marks", "string");
+        alter(new SchemaEdit.Remap("marks", "log", "json_text(after.marks)"));
+        setAsideBadRecords();
+        String marks = "'marks':" + Collections.nCopies(600, 0.5);
+        send(change("c", 10, "'id':1," + marks), change("c", 11, "'id':3," + marks));
+        send(change("d", 20, "'id':1," + marks), change("c", 20, "'id':2"), change("u", 30, "'id':3"));
+        assertThat(query("SELECT concat(id, marks IS NULL) FROM @ ORDER BY id")).containsExactly("2true", "3false");
+    }
+
+    @Test
     void shiftingDeferredKeysKeepsEveryRow() {
         send(
                 change("c", 1, "'id':1,'status':'a'"),

@@ -59,6 +59,7 @@ class KeyHistoriesIT extends KeyedTables {
 
         boolean isNewAtThatOrder;
         boolean wasLowered;
+        int takenByATombstone;
 
         History(int id) {
             this.id = id;
@@ -107,10 +108,12 @@ class KeyHistoriesIT extends KeyedTables {
             boolean mayUndoAStatement =
                     status != null && isOfAStatement && (at < remembered || (at == remembered && !wasLowered));
             if (at == LOWEST) {
+                takenByATombstone = Math.max(takenByATombstone, status == null ? LOWEST : order);
                 status = null;
             } else if ((status == null || at >= order) && !mayUndoAStatement) {
-                if (at > remembered) {
-                    remember(at, status == null || at > order, false);
+                boolean hadSuchARow = at == takenByATombstone || (status != null && at == order);
+                if (at > remembered || (at == remembered && isNewAtThatOrder)) {
+                    remember(at, !hadSuchARow, false);
                 }
                 status = null;
             }
@@ -167,6 +170,10 @@ class KeyHistoriesIT extends KeyedTables {
             // A tombstone goes by its arrival, so a repeated one is a new delete.
             send(histories.stream()
                     .filter(history -> !history.steps.contains(Step.TOMBSTONE))
+                    // A delete and a row of one order, repeated, cannot be told from a second delete and a repeated
+                    // row.
+                    .filter(history ->
+                            history.status == null || history.isOfAStatement || history.order != history.remembered)
                     .flatMap(history -> history.sent.stream().skip(from))
                     .toArray(String[]::new));
             assertAsPromised(histories);
@@ -181,6 +188,10 @@ class KeyHistoriesIT extends KeyedTables {
         send(put(1, 5, "again"), "{\"id\":2,\"status\":\"unordered\"}", put(2, 4, "older"), put(3, 5, "new"));
         assertThat(rows()).containsExactly("2:b", "3:new");
         assertThat(table().edits().setAside()).isEqualTo(2);
+
+        send(delete(3, 5), put(3, 5, "new"));
+        assertThat(rows()).containsExactly("2:b");
+        assertThat(table().edits().setAside()).isEqualTo(3);
         assertVerified();
     }
 

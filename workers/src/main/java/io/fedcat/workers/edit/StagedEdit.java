@@ -135,9 +135,7 @@ public final class StagedEdit {
         GraveFiles files = GraveFiles.of(stores, table);
         List<DeadFile> absorbed = absorbedBy(graves.size(), files.inForce(), files.store()::countGraves);
         Graves all = absorbed.isEmpty() ? graves : files.before(graves, absorbed);
-        all.keepNewest();
-        Optional<List<Integer>> orderBy = Optional.of(files.orderBy()).filter(ids -> level.has(FormatLevel.LEVEL_14));
-        return edit.withGraves(files.store().writeGraves(token, all, orderBy), absorbed);
+        return edit.withGraves(files.write(token, all, level), absorbed);
     }
 
     private static List<DeadFile> unscreenedAbsorbedBy(long origins, List<DeadFile> listed) {

@@ -6,7 +6,9 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.Key;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -76,11 +79,13 @@ final class Completions {
     /** A live row, with what the partial rows before it have given it. The rest of its open columns are its root's. */
     private record Traced(Partial own, List<@Nullable Object> values, BitSet open, BitSet nulls, List<Partial> chain) {}
 
+    private record Deleted(Origin record, Origin row) {}
+
     private final ChangeRound round;
     private final KeyStates states;
     private final int[] arrayPlaces;
     private final Map<Origin, Partial> partials = new LinkedHashMap<>();
-    private final Map<Order, Origin> deleted = new TreeMap<>();
+    private final Map<Order, Deleted> deleted = new TreeMap<>();
     private final Map<Origin, Traced> byRoot = new HashMap<>();
     private final List<Traced> whole = new ArrayList<>();
     private final List<Partial> written = new ArrayList<>();
@@ -90,7 +95,8 @@ final class Completions {
         this.round = round;
         this.states = states;
         this.arrayPlaces = IntStream.range(0, columns.size())
-                .filter(place -> columns.get(place).type() instanceof NestedType.ListOf)
+                .filter(place -> columns.get(place).type() instanceof NestedType.ListOf
+                        || fieldOf(place).format() == LogField.Format.JSON_TEXT)
                 .toArray();
     }
 
@@ -122,12 +128,13 @@ final class Completions {
     }
 
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
-    void delete(Key key, Order order, @Nullable Version before) {
+    void delete(Key key, Version record, @Nullable Version before) {
+        Order order = record.order();
         Origin base = round.format().isByLsn() && before != null && order.isAbove(before.order())
                 ? ifLatest(key, before)
                 : null;
         if (base != null) {
-            deleted.put(order, base);
+            deleted.put(order, new Deleted(record.origin(), base));
         }
     }
 
@@ -245,12 +252,12 @@ final class Completions {
     }
 
     /** @param columns those of a traced row for which an earlier one has the last known values */
-    private static void judgeNulls(
+    private void judgeNulls(
             Traced traced, BitSet columns, List<@Nullable Object> earlier, Map<Origin, String> unknowable) {
         columns.stream()
                 .filter(column -> traced.nulls.get(column) && mayLieApart(column, earlier))
                 .forEach(column -> traced.chain.stream()
-                        .filter(partial -> partial.nulls.get(column))
+                        .filter(partial -> partial.nulls.get(column) && !cameWhole(partial, column))
                         .forEach(partial -> unknowable.put(partial.record.origin(), PERHAPS_LEFT_OUT)));
     }
 
@@ -259,6 +266,7 @@ final class Completions {
                 .mapToLong(place -> RowLength.of(row.subList(place, place + 1)))
                 .toArray();
         return lengths[column] > 0
+                && !(row.get(column) instanceof String json && !json.startsWith("["))
                 && LongStream.of(lengths)
                                 .filter(length -> length <= SLACK * lengths[column])
                                 .sum()
@@ -272,7 +280,29 @@ final class Completions {
     }
 
     private @Nullable Origin baseOf(Partial partial) {
-        return partial.isRenamed ? deleted.get(partial.record.order()) : partial.base;
+        Deleted old = deleted.get(partial.record.order());
+        return !partial.isRenamed ? partial.base : old == null ? null : old.row;
+    }
+
+    /** An insert has no {@code before}. If its key has changed, that of the delete shows a full replica identity. */
+    private boolean cameWhole(Partial partial, int column) {
+        Deleted old = partial.isRenamed ? deleted.get(partial.record.order()) : null;
+        AtomicBoolean hadIt = new AtomicBoolean();
+        if (old != null) {
+            round.readAround(
+                    List.of(old.record)::forEach,
+                    Projection.ofEnvelopes(
+                                    round.table(),
+                                    round.log(),
+                                    List.of(fieldOf(column).path().replaceFirst("after", "before")))
+                            .asking(Undecodable.PASS_OVER_MISFITS),
+                    batch -> hadIt.set(!batch.column(0).isNull(0)));
+        }
+        return hadIt.get();
+    }
+
+    private LogField fieldOf(int column) {
+        return round.format().decoded().logFields().get(column);
     }
 
     /** It is null if a later row of the key was set aside. */

@@ -4,6 +4,8 @@ import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Grave;
+import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.KeyMap;
 import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
@@ -19,8 +21,9 @@ public final class Duplicates {
      *
      * @param table with the schema that it is to have
      * @param wasPlain whether its log may have deletes that nobody has applied
+     * @param graves gains those of such deletes
      */
-    public static DeadSet of(Stores stores, Table table, boolean wasPlain) {
+    public static DeadSet of(Stores stores, Table table, boolean wasPlain, Graves graves) {
         Comparator<Version> byAge = Precedence.OF_ROWS
                 .thenComparing(version -> table.find(version.origin().source()).isPresent())
                 .thenComparing(
@@ -41,6 +44,9 @@ public final class Duplicates {
         if (wasPlain && table.schema().recordFormat() == Upsert.Format.PLAIN) {
             DeadSet applied = stores.deadRows().of(table);
             LogDeletes.forEach(stores, table, LogDeletes.Reach.PUBLISHED, (key, delete) -> {
+                if (delete.order().isKnown() && !applied.contains(delete.origin())) {
+                    graves.add(key, new Grave(Grave.Kind.CLOSED, delete.order()));
+                }
                 Version row = winners.get(key);
                 if (row != null
                         && !applied.contains(delete.origin())

@@ -19,6 +19,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.GraveFiles;
+import io.fedcat.stores.key.Graves;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
@@ -64,7 +65,8 @@ public final class Rekeying {
             List<DeadFile> forgotten = accepted.contains(Loss.DELETES)
                     ? table.edits().ofGraves()
                     : requireSameOrder(GraveFiles.of(context.stores(), keyed), table);
-            DeadSet losers = Duplicates.of(context.stores(), keyed, !table.keyed());
+            Graves graves = Graves.of(keyed.schema());
+            DeadSet losers = Duplicates.of(context.stores(), keyed, !table.keyed(), graves);
             if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
                 return losers.size();
             }
@@ -76,7 +78,10 @@ public final class Rekeying {
                 catalog.save(List.of(new Alter(table.name(), table.schema().id(), remaps)));
                 staged = turn.begin();
             }
-            Edit edit = staged.killing(losers).withGraves(null, forgotten);
+            Edit edit = staged.killing(losers)
+                    .withGraves(
+                            GraveFiles.of(context.stores(), keyed).write(turn.token(), graves, catalog.level()),
+                            forgotten);
             LaneVector end = log.map(name -> table.source(name).lanes().end()).orElse(LaneVector.EMPTY);
             turn.commit(
                             List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),

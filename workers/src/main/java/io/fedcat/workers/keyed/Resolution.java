@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Resolution {
     private static final String PERHAPS_A_REPLAY =
-            "expected an order above all that its key has had; found a null, a delete's or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
+            "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
     private static final String PERHAPS_THE_OTHER_ROW =
             "expected a delete to tell which of two rows of its key it means; found that it may mean the later, which the table keeps. Compare the row with the source's";
     private static final String NAMES_NO_KEY =
@@ -249,7 +249,10 @@ public final class Resolution {
 
     private Precedence.Verdict judge(Key key, Precedence.Change change, @Nullable Version live, long sentAtMs) {
         Version later = arrivals.overtaking(key, change.lane(), sentAtMs);
-        if (truncations.outdate(change) || (later != null && goByArrival(change, later.order(), live))) {
+        if (truncations.outdate(change)) {
+            return truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
+        }
+        if (later != null && goByArrival(change, later.order(), live)) {
             return Precedence.Verdict.OUTDATED;
         }
         return isOrdered
@@ -278,7 +281,10 @@ public final class Resolution {
         if (change.op() == ChangeOp.READ) {
             truncations.noteSnapshot(record.origin(), change.after());
         }
-        if (change.op() == ChangeOp.CREATE && live != null && record.order().isAbove(live.order())) {
+        if (change.op() == ChangeOp.CREATE
+                && live != null
+                && record.order().isAbove(live.order())
+                && (live.order().isKnown() || live.origin().author() != Author.STATEMENT)) {
             doubled.inserted(key, record.order(), change.after());
         }
         states.replace(key, live, record);
@@ -288,14 +294,19 @@ public final class Resolution {
         if (live != null && doubled.spares(key, record, change.after(), live)) {
             return;
         }
-        Grave grave = Precedence.graveOf(change, live, states.grave(key));
+        if (live != null && live.order().isKnown() && !record.order().isKnown()) {
+            states.mark(Mark.TAKEN.of(key), live.order());
+        }
+        Order taken = states.markOf(Mark.TAKEN.of(key)).orElse(Order.NONE);
+        Grave grave = Precedence.graveOf(
+                change, live == null || taken.tiesWith(record.order()) ? taken : live.order(), states.grave(key));
         if (grave != null) {
             states.bury(key, grave);
             if (change.after().isAbove(record.order())) {
                 states.mark(Mark.DELETED_AFTER.of(key), change.after());
             }
         }
-        completions.delete(key, record.order(), live);
+        completions.delete(key, record, live);
         states.replace(key, live, Version.deleted(record.order()));
     }
 

@@ -16,6 +16,9 @@ final class Truncations {
     private final LaneValues<Order> placesOfSnapshots;
     private Order last;
 
+    /** That of the last truncation, if it is new in this round, or -1. */
+    private int newInLane = -1;
+
     Truncations(Source log, KeyStates states) {
         this.log = log;
         this.states = states;
@@ -26,6 +29,11 @@ final class Truncations {
     boolean outdate(Precedence.Change change) {
         Order place = change.order().isKnown() ? change.order() : change.after();
         return place.isKnown() && last.isAbove(place);
+    }
+
+    /** Whether the truncation may have arrived after a record that it outdates. If not, that is a replay, or from a source whose positions began anew. */
+    boolean mayFollow(Precedence.Change change) {
+        return newInLane >= 0 && newInLane != change.lane();
     }
 
     /** A snapshot's row has no order to show that it came after a truncation. */
@@ -48,6 +56,7 @@ final class Truncations {
                             && (row.order().isKnown() || !placesOfSnapshots.isAbove(row.origin(), order)));
             states.mark(Mark.TRUNCATED.of(Mark.TABLE), order);
             last = order;
+            newInLane = isNew ? at.lane() : newInLane;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.workers.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.LaneRange;
@@ -86,16 +88,27 @@ final class Resolver {
     }
 
     Round publish(Turn turn, Screening screening, Table table, Block block, boolean withSegments) {
-        Source log = table.source(block.source());
         KeyIndex keys = index == null ? new KeyIndex(context.stores(), KeyMemory.OF_PUBLISHERS) : index;
         index = keys;
         // Not under the edit claim, since it may read the whole table.
         keys.follow(table);
         List<Integer> lanes =
                 block.lanes().filter(lane -> !isResting(lane, table)).boxed().toList();
-        if (lanes.isEmpty()) {
-            return new Round(Optional.empty(), 0, 0);
+        while (!lanes.isEmpty()) {
+            Optional<Round> round = publishLanes(turn, screening, table, block, withSegments, lanes);
+            if (round.isPresent()) {
+                return round.get();
+            }
+            lanes = lanes.stream().filter(lane -> !stops.containsKey(lane)).toList();
         }
+        return new Round(Optional.empty(), 0, 0);
+    }
+
+    /** It is empty if a lane has stopped in a backlog, since the others were then held back to its time. */
+    private Optional<Round> publishLanes(
+            Turn turn, Screening screening, Table table, Block block, boolean withSegments, List<Integer> lanes) {
+        Source log = table.source(block.source());
+        KeyIndex keys = requireNonNull(index);
         try (BatchMemory memory = BatchMemory.takeShare(BYTES_PER_ROUND)) {
             LogTail tail = context.stores().log(table, log).tailInStep(log.lanes(), lanes, memory.bytes());
             SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
@@ -115,15 +128,19 @@ final class Resolver {
                     } else {
                         bad.abandon();
                     }
-                    return new Round(refusal, positions(grown), tail.left());
+                    return Optional.of(new Round(refusal, positions(grown), tail.left()));
                 } catch (StoreException e) {
                     if (!(e instanceof RecordFailure at) || !grown.removeIf(range -> range.lane() == at.lane())) {
                         throw e;
                     }
                     stop(table, at.lane(), e);
+                    if (tail.left() > 0) {
+                        bad.abandon();
+                        return Optional.empty();
+                    }
                 }
             }
-            return new Round(Optional.empty(), 0, 0);
+            return Optional.of(new Round(Optional.empty(), 0, 0));
         }
     }
 

@@ -1,12 +1,15 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadFiles;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The files of graves that a table lists. Those of another order than its present one stay listed, but do not count. */
 public record GraveFiles(DeadFiles store, Table table) {
@@ -39,5 +42,15 @@ public record GraveFiles(DeadFiles store, Table table) {
         files.forEach(file -> read(file, all::add));
         later.forEach(all::add);
         return all;
+    }
+
+    /** Writes as many as the table remembers and a format level can hold, and gives the file's path. It is null if that is none. */
+    public @Nullable String write(long token, Graves graves, FormatLevel level) {
+        boolean namesItsOrder = level.has(FormatLevel.LEVEL_14);
+        Graves kept = namesItsOrder ? graves : graves.ofFirstFormat();
+        kept.keepNewest();
+        return kept.size() == 0
+                ? null
+                : store.writeGraves(token, kept, Optional.of(orderBy()).filter(ids -> namesItsOrder));
     }
 }

@@ -15,7 +15,9 @@ public enum Mark {
     /** The key looks like JSON, and a tombstone had it as bare text. */
     BARE(6),
     /** The key looks like JSON, and its producer does not send it as bare text. */
-    WRAPPED(7);
+    WRAPPED(7),
+    /** The highest row that a tombstone without an order has taken from the key. */
+    TAKEN(8);
 
     public static final Key TABLE = new Key(0, 0);
 

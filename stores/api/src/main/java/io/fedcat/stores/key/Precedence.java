@@ -71,13 +71,17 @@ public final class Precedence {
     }
 
     /** The grave that a winning delete leaves, if it is a new one. One without an order leaves none, since its replay would bury a later row. */
-    public static @Nullable Grave graveOf(Change delete, @Nullable Version row, @Nullable Grave grave) {
-        if (!delete.order.isAbove(grave == null ? Order.NONE : grave.order())) {
-            return null;
+    public static @Nullable Grave graveOf(Change delete, Order ofLastRow, @Nullable Grave grave) {
+        boolean closes = delete.order.isKnown() && ofLastRow.tiesWith(delete.order);
+        boolean isNew = delete.order.isAbove(grave == null ? Order.NONE : grave.order());
+        if (closes
+                && (isNew
+                        || (grave != null
+                                && grave.kind() == Grave.Kind.OPEN
+                                && grave.order().tiesWith(delete.order)))) {
+            return new Grave(Grave.Kind.CLOSED, delete.order);
         }
-        return row != null && row.order().tiesWith(delete.order)
-                ? new Grave(Grave.Kind.CLOSED, delete.order)
-                : new Grave(Grave.Kind.OPEN, delete.order, delete.lane);
+        return isNew ? new Grave(Grave.Kind.OPEN, delete.order, delete.lane) : null;
     }
 
     /**
