@@ -9,6 +9,7 @@ Found by an independent test of recovery.
 **Cause.** `takenBelow` stood both for the positions that the table has from a log, and for the origins that a name has given out. Names were guarded only once a table had been edited.
 
 **Fix.** From level 14 on, a name that has published returns only for its own log, and only until that log has had another name. A relocation that gives a log an identity is checked likewise.
+Where two logs have shared a name already, `ReturningLog` copies only the deaths of the one that returns (`SharedNameIT`).
 See [the decision](../../decisions/authors-and-names.md).
 
 **Test.** `LogSourceTest.aNameThatHasPublishedIsNotGivenToAnotherLog` and `aNameStaysUsedWhenItsLogBeginsAnewUnderAnother`.

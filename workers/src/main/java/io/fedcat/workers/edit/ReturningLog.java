@@ -19,15 +19,23 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Attaches a log that an edited table has had under other names, so that its dead records stay dead under the new one. A truncated lane
  * keeps the deaths below the position at which its new records begin. Only the operator can know that position.
  *
  * @param formers the log's earlier attachments, the oldest first
+ * @param earlierNamesakes other logs that had its last name before it, as was possible below format level 14
+ * @param nameWentOn whether another log had that name after it
  * @param newFrom by truncated lane, where its new records begin
  */
-public record ReturningLog(AttachSource attach, List<FormerSource> formers, Map<Integer, Long> newFrom) {
+public record ReturningLog(
+        AttachSource attach,
+        List<FormerSource> formers,
+        List<FormerSource> earlierNamesakes,
+        boolean nameWentOn,
+        Map<Integer, Long> newFrom) {
 
     /**
      * It is empty if the attachment needs no edit.
@@ -41,12 +49,26 @@ public record ReturningLog(AttachSource attach, List<FormerSource> formers, Map<
         if (log.kind() != SourceKind.LOG || identity == null || (!table.edits().any() && newFrom.isEmpty())) {
             return Optional.empty();
         }
-        List<FormerSource> formers = new TableClient(context)
+        List<FormerSource> all = new TableClient(context)
                 .rowCounts().stream()
                         .flatMap(counts -> counts.formerSources().stream())
-                        .filter(former -> identity.equals(former.identity()))
                         .toList();
-        ReturningLog returning = new ReturningLog(attach, formers, newFrom);
+        List<FormerSource> formers = all.stream()
+                .filter(former -> identity.equals(former.identity()))
+                .toList();
+        int last = formers.isEmpty() ? 0 : all.lastIndexOf(formers.get(formers.size() - 1));
+        String lastName = formers.isEmpty() ? "" : all.get(last).name();
+        Predicate<FormerSource> isNamesake = other ->
+                other.name().equals(lastName) && other.identity() != null && !identity.equals(other.identity());
+        ReturningLog returning = new ReturningLog(
+                attach,
+                formers,
+                all.stream().limit(last).filter(isNamesake).toList(),
+                all.stream().skip(last).anyMatch(isNamesake)
+                        || table.find(lastName)
+                                .filter(source -> source.kind() == SourceKind.LOG)
+                                .isPresent(),
+                newFrom);
         newFrom.forEach(returning::requireConsistent);
         return formers.isEmpty() || !table.edits().any() || returning.lastName().equals(log.name())
                 ? Optional.empty()
@@ -61,12 +83,17 @@ public record ReturningLog(AttachSource attach, List<FormerSource> formers, Map<
         }
     }
 
-    private DeadSet deathsThatStay(DeadSet dead) {
+    private DeadSet deathsThatStay(DeadSet ofAllLogs) {
+        DeadSet dead = earlierNamesakes.stream()
+                .map(other -> ofAllLogs.renamed(other.name(), lane -> at(other.takenBelow(), lane), other.name()))
+                .reduce(ofAllLogs, DeadSet::minus);
+        // A name could pass on only before the table's first edit, so no record that had not moved was dead then.
+        DeadSet ofLastName = nameWentOn ? DeadSet.NONE : dead;
         String name = attach.source().name();
         // A row that has moved keeps the name under which it entered, and may have died since.
         DeadSet all = formers.stream()
                 .map(former -> dead.renamed(former.name(), lane -> at(former.takenBelow(), lane), name))
-                .reduce(dead.renamed(lastName(), lane -> Long.MAX_VALUE, name), DeadSet::plus);
+                .reduce(ofLastName.renamed(lastName(), lane -> Long.MAX_VALUE, name), DeadSet::plus);
         LaneSet truncated = truncated();
         int[] doubtful = truncated.stream()
                 .filter(lane -> !newFrom.containsKey(lane)
