@@ -15,4 +15,4 @@ Below level 12 such a text also gives a pool no right to replace a source. The e
 
 **Cost.** None.
 
-**What is left.** Readers from level 12 on take such a key for a format, though the table was defined when it was a plain key.
+**What is left.** [Readers take such a key for a format](an-old-plain-key-read-as-a-format.md).
