@@ -7,10 +7,8 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.request.Commit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,6 @@ public final class ChangeStream implements Write {
 
     private final Map<Integer, List<Event>> lanes = new TreeMap<>();
 
-    /** The ids whose graves a salvage may have given up. */
-    private final Set<Long> perhapsForgotten = new HashSet<>();
-
     public void append(int lane, List<Event> events) {
         lanes.computeIfAbsent(lane, none -> new ArrayList<>()).addAll(events);
     }
@@ -38,7 +33,7 @@ public final class ChangeStream implements Write {
             if (change instanceof Edit edit
                     && edit.reset()
                     && edit.absorbs().stream().anyMatch(path -> path.endsWith(".graves"))) {
-                perhapsForgotten.addAll(next.graves().keySet());
+                next.perhapsForgotten().putAll(next.graves());
             }
             if (change instanceof HandOff salvage) {
                 salvage.ranges().forEach(range -> givenUpBelow.put(range.lane(), range.to()));
@@ -63,7 +58,9 @@ public final class ChangeStream implements Write {
         long id = event.cells.id();
         // After a restore the lanes may come in another order. A record that loses then has been taken in all the same.
         next.statuses().add(String.valueOf(event.cells.values().get(Column.STATUS)));
-        if (perhapsForgotten.contains(id) && event.cells.areShownBy(seen.rows().get(id))) {
+        if (next.graves().containsKey(id)
+                && next.graves().get(id).equals(next.perhapsForgotten().get(id))
+                && event.cells.areShownBy(seen.rows().get(id))) {
             next.graves().remove(id);
         }
         if (!counts(event, next)) {

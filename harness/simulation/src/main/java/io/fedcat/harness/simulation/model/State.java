@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param statuses likewise the statuses, each of which stands for one write of one row
  * @param doubtful the ids of which the model has lost track, since a damaged store hid them
  * @param graves by the id of a row that was deleted from a keyed table, the order up to which no record brings it back
+ * @param perhapsForgotten the graves that a salvage may have given up
  */
 public record State(
         List<Column> columns,
@@ -25,11 +26,18 @@ public record State(
         NavigableSet<Long> shown,
         NavigableSet<String> statuses,
         NavigableSet<Long> doubtful,
-        SortedMap<Long, Long> graves) {
+        SortedMap<Long, Long> graves,
+        SortedMap<Long, Long> perhapsForgotten) {
 
     static State empty() {
         return new State(
-                new ArrayList<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), new TreeMap<>());
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new TreeSet<>(),
+                new TreeSet<>(),
+                new TreeSet<>(),
+                new TreeMap<>(),
+                new TreeMap<>());
     }
 
     State copy() {
@@ -39,7 +47,8 @@ public record State(
                 new TreeSet<>(shown),
                 new TreeSet<>(statuses),
                 new TreeSet<>(doubtful),
-                new TreeMap<>(graves));
+                new TreeMap<>(graves),
+                new TreeMap<>(perhapsForgotten));
     }
 
     /** Those that a schema change may touch. */
