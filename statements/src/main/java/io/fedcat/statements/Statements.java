@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,11 +115,12 @@ public final class Statements {
     /** As {@link #describe}, for a statement that is to run later. */
     public Prepared prepare(String sql) {
         Statement statement = Statement.parse(sql);
-        Schema schema = schemaOf(statement);
+        Table table = cutOf(statement).table(statement.table());
+        Schema schema = table.schema();
         String select = statement.kind() == Kind.INSERT
                 ? InsertQuery.of(statement, schema).selectGiven()
                 : new ChangeQuery(statement, schema).select(this::namesWithoutParameters);
-        return new Prepared(engine.describe(select, cuts), targetOf(statement, schema));
+        return new Prepared(engine.describe(select, cuts), targetOf(statement, table));
     }
 
     /**
@@ -173,12 +175,14 @@ public final class Statements {
         return cutOf(statement).table(statement.table()).schema();
     }
 
-    private static String targetOf(Statement statement, Schema schema) {
-        return statement.filled(schema).stream().map(Column::id).toList().toString();
+    /** Each table counts its columns' ids from the start. */
+    private static String targetOf(Statement statement, Table table) {
+        return table.id() + ":"
+                + statement.filled(table.schema()).stream().map(Column::id).toList();
     }
 
-    private static void requireTarget(Run run, Schema schema) {
-        if (run.target() != null && !run.target().equals(targetOf(run.statement(), schema))) {
+    private static void requireTarget(Run run, Table table) {
+        if (run.target() != null && !run.target().equals(targetOf(run.statement(), table))) {
             throw new QueryException(
                     "a table's schema has changed this statement's columns since it was prepared. Prepare it again");
         }
@@ -201,7 +205,7 @@ public final class Statements {
             CutSource one = CutSource.of(held.cut());
             Table table = held.cut().table(statement.table());
             Schema schema = table.schema();
-            requireTarget(run, schema);
+            requireTarget(run, table);
             ChangeQuery query = new ChangeQuery(statement, schema);
             String select = query.select(others -> namesOf(bound(others, parameters), one));
             engine.requireStatement(query.asStatement(), single(parameters), statement.table(), one);
@@ -219,20 +223,31 @@ public final class Statements {
 
     private RowChanges planInsert(Run run) {
         Statement statement = run.statement();
+        String draft = InsertQuery.of(statement, schemaOf(statement)).selectGiven();
+        List<TableName> read = engine.tablesOf(bound(draft, run.parameters().get(0)));
+        try (HeldCut held = cuts.take(Stream.concat(Stream.of(statement.table()), read.stream())
+                .distinct()
+                .toList())) {
+            return planInsert(run, held.cut());
+        }
+    }
+
+    private RowChanges planInsert(Run run, Cut cut) {
+        Statement statement = run.statement();
         List<List<String>> parameters = run.parameters();
-        Cut cut = cutOf(statement);
+        CutSource one = CutSource.of(cut);
         Table table = cut.table(statement.table());
         Schema schema = table.schema();
-        requireTarget(run, schema);
+        requireTarget(run, table);
         InsertQuery query = InsertQuery.of(statement, schema);
         if (!query.isValues()) {
-            query = query.withNames(namesOf(bound(query.selectGiven(), parameters.get(0)), cuts), statement, schema);
+            query = query.withNames(namesOf(bound(query.selectGiven(), parameters.get(0)), one), statement, schema);
         }
         engine.requireStatement(
                 statement.textWith(SqlEngine.insertTarget(table.name()), statement.afterTable()),
                 single(parameters.get(0)),
                 table.name(),
-                cuts);
+                one);
         String select = "(" + query.select(schema) + ")";
         NewValues values = new NewValues(schema, query.filled());
         RowChanges.Builder changes = new RowChanges.Builder(table, cut.version());
@@ -240,7 +255,7 @@ public final class Statements {
             String runs = parameters.subList(from, Math.min(parameters.size(), from + RUNS_PER_QUERY)).stream()
                     .map(constants -> bound(select, constants))
                     .collect(Collectors.joining(" UNION ALL "));
-            try (QueryResult rows = engine.query(runs, cuts)) {
+            try (QueryResult rows = engine.query(runs, one)) {
                 run.onQuery().accept(rows);
                 for (List<@Nullable Object> row = rows.next(); row != null; row = rows.next()) {
                     changes.add(values.read(row));

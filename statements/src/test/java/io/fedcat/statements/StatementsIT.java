@@ -12,6 +12,7 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
@@ -56,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 class StatementsIT {
     private static final TableName TABLE = TableName.parse("port.loads");
+    private static final TableName ROUTES = TableName.parse("port.routes");
     private static final String ALL = "SELECT CAST(loads AS varchar) FROM port.loads ORDER BY 1";
 
     @TempDir
@@ -331,6 +333,60 @@ class StatementsIT {
     }
 
     @Test
+    void anInsertReadsAndFillsTheColumnsOfOneCut() {
+        alter(new SchemaEdit.Add("a", ColumnType.parse("long")), new SchemaEdit.Add("b", ColumnType.parse("long")));
+        statements.execute("INSERT INTO port.loads (id, a, b) VALUES (300, 5, 5000)");
+        for (int cut = 1; cut <= 4; cut++) {
+            alteringBefore(
+                            cut,
+                            new SchemaEdit.Rename("a", "c"),
+                            new SchemaEdit.Rename("b", "a"),
+                            new SchemaEdit.Rename("c", "b"))
+                    .execute("INSERT INTO port.loads (id, a) SELECT id + %s, a FROM port.loads WHERE id = 300"
+                            .formatted(cut));
+
+            assertThat(engine.query(
+                                    "SELECT count(DISTINCT a), count(DISTINCT b) FROM port.loads",
+                                    CutSource.newest(client))
+                            .toList())
+                    .containsExactly(List.of(1L, 1L));
+        }
+    }
+
+    @Test
+    void anInsertByNameTakesNamesAndValuesFromOneCut() {
+        createRoutes("routes", "a", "b");
+        alter(new SchemaEdit.Add("a", ColumnType.parse("string")), new SchemaEdit.Add("b", ColumnType.parse("string")));
+        statements.execute("INSERT INTO port.loads (id, a, b) VALUES (300, 'Santos', 'Busan')");
+        for (int cut = 4; cut >= 1; cut--) {
+            alteringBefore(cut, new SchemaEdit.Drop("a"), new SchemaEdit.Add("a", ColumnType.parse("string")))
+                    .execute("INSERT INTO port.routes BY NAME SELECT COLUMNS('^[ab]$') FROM port.loads WHERE id = 300");
+        }
+
+        assertThat(engine.query("SELECT b, count(*) FROM port.routes GROUP BY b", CutSource.newest(client))
+                        .toList())
+                .containsExactly(List.of("Busan", 4L));
+    }
+
+    @Test
+    void aPreparedInsertDoesNotFillANewTableOfTheSameName() {
+        String sql = "INSERT INTO port.routes VALUES ('Santos', 'Busan')";
+        createRoutes("first", "origin", "destination");
+        String target = statements.prepare(sql).target();
+        long schema = new TableClient(WorkerContext.of(client, stores, ROUTES, "ana"))
+                .table()
+                .schema()
+                .id();
+        client.submit(Commit.of("ana", new DropTable(ROUTES, schema))).join().orThrow();
+        createRoutes("second", "destination", "origin");
+
+        assertThatThrownBy(() -> statements.executeBatch(sql, target, List.of(List.of()), saved -> {}))
+                .hasMessageContaining("Prepare it again");
+        assertThat(statements.executeBatch(sql, statements.prepare(sql).target(), List.of(List.of()), saved -> {}))
+                .isOne();
+    }
+
+    @Test
     void aStatementWaitsForAnEditorThatOutlastsItsPatience() {
         Statements impatient = new Statements(client, engine, table -> context().withPatience(Duration.ofSeconds(2)));
         EditTurn other = EditTurn.await(context(), new TableClient(context()).table());
@@ -352,6 +408,28 @@ class StatementsIT {
             assertThatThrownBy(() -> namesake.apply(List.of(Correction.deletion(Map.of("id", 117L)))))
                     .hasMessageContaining("token " + editing.token());
         }
+    }
+
+    private void createRoutes(String directory, String... names) {
+        List<ColumnSpec> columns = Stream.of(names)
+                .map(name -> new ColumnSpec(name, ColumnType.parse("string"), false))
+                .toList();
+        SourceSpec files = SourceSpec.files("files", dir.resolve(directory).toString());
+        client.submit(Commit.of("ana", new CreateTable(ROUTES, columns, List.of(files))))
+                .join()
+                .orThrow();
+    }
+
+    /** @param cut counts from 1 */
+    private Statements alteringBefore(int cut, SchemaEdit... edits) {
+        AtomicInteger taken = new AtomicInteger();
+        CutSource changing = tables -> {
+            if (taken.incrementAndGet() == cut) {
+                Stream.of(edits).forEach(this::alter);
+            }
+            return CutSource.newest(client).take(tables);
+        };
+        return new Statements(changing, engine, table -> WorkerContext.of(client, stores, table, "ana"));
     }
 
     private void alter(SchemaEdit... edits) {
