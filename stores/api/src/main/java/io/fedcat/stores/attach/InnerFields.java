@@ -17,10 +17,15 @@ import java.util.stream.Stream;
 
 /** Matches one column to an owner's field at every depth. An inner field is found by its name, in any case, and from then on by its id. */
 final class InnerFields {
+    private static final String ADVICE = "To go by the present names, give the column with --map";
+
     private final ExistingField top;
     private final Function<ExistingField, Set<String>> earlierNames;
     private final Map<String, Integer> notes = new HashMap<>();
     private boolean renames;
+
+    /** The table's names for the fields that the owner has dropped since the earlier snapshot. */
+    private final Map<Integer, String> dropped = new HashMap<>();
 
     /** @param earlierNames those by which the table may have known a field so far */
     private InnerFields(ExistingField top, Function<ExistingField, Set<String>> earlierNames) {
@@ -39,8 +44,11 @@ final class InnerFields {
         InnerFields fields = new InnerFields(
                 top,
                 field -> earlier.isPresent() && noted.isEmpty()
-                        ? field.formerNames()
+                        ? Stream.concat(Stream.of(field.name()), field.formerNames().stream())
+                                .collect(Collectors.toSet())
                         : Stream.ofNullable(noted.get(field.id())).collect(Collectors.toSet()));
+        fields.dropped.putAll(noted);
+        fields.keepAllIn(top);
         fields.match(top, column, "");
         if (fields.renames) {
             // A release that goes by the names in the files then fails, where it would read another field or null.
@@ -60,6 +68,11 @@ final class InnerFields {
             fields.noteAllIn(top);
         }
         return fields.notes;
+    }
+
+    private void keepAllIn(ExistingField field) {
+        dropped.remove(field.id());
+        field.children().forEach(this::keepAllIn);
     }
 
     private static boolean hasRenames(ExistingField field) {
@@ -92,6 +105,12 @@ final class InnerFields {
                     .findAny()
                     .ifPresentOrElse(wanted -> match(child, wanted.type(), path + "." + name), () -> noteAllIn(child));
         });
+        // A reader must know of all namesakes in order to refuse a field that is added for one of them.
+        theirs.children().stream()
+                .filter(child -> !byName.containsValue(child)
+                        && own.children().stream()
+                                .noneMatch(wanted -> wanted.name().equalsIgnoreCase(child.name())))
+                .forEach(child -> note(child, child.name()));
         renames |= theirs.children().stream()
                 .anyMatch(child -> !child.formerNames().isEmpty() || !child.equals(byName.get(child.name())));
     }
@@ -112,15 +131,22 @@ final class InnerFields {
                         : found.stream()
                                 .filter(field -> names.apply(field).contains(wanted.name()))
                                 .toList();
-                if (best.size() == 1) {
+                boolean isReplaced = best.size() == 1
+                        && earlierNames.apply(best.get(0)).stream().noneMatch(wanted.name()::equalsIgnoreCase)
+                        && dropped.values().stream().anyMatch(wanted.name()::equalsIgnoreCase);
+                if (isReplaced) {
+                    throw new StoreException("%sfinds another field in place of the dropped '%s'. %s"
+                            .formatted(where, wanted.name(), ADVICE));
+                } else if (best.size() == 1) {
                     byName.put(wanted.name(), best.get(0));
                     left.remove(best.get(0));
                 } else if (!found.isEmpty()) {
-                    throw new StoreException("%sfinds several fields for '%s': %s"
+                    throw new StoreException("%sfinds several fields for '%s': %s. %s"
                             .formatted(
                                     where,
                                     wanted.name(),
-                                    found.stream().map(ExistingField::name).toList()));
+                                    found.stream().map(ExistingField::name).toList(),
+                                    ADVICE));
                 }
             }
         }

@@ -98,6 +98,30 @@ class AttachedFieldsTest {
     }
 
     @Test
+    void noFieldTakesThePlaceOfADroppedOne() throws Exception {
+        create(
+                Types.StructType.of(text(3, "ship"), text(4, "port"), text(5, "quay")),
+                "struct<ship: string, port: string>");
+        append("{ship: 's', port: 'p', quay: 'q'}", "ship: 3, port: 4, quay: 5");
+        attach();
+        theirs.table().updateSchema().deleteColumn("route.port").commit();
+        theirs.table().updateSchema().renameColumn("route.quay", "port").commit();
+
+        assertThatThrownBy(this::attach).hasMessageContainingAll("'port'", "--map");
+    }
+
+    @Test
+    void anAddedFieldNeverReadsItsNamesakeInAnotherCase() throws Exception {
+        create(Types.StructType.of(text(3, "ship"), text(4, "userid"), text(5, "other")), "struct<ship: string>");
+        append("{ship: 's', userid: 'lower', other: 'camel'}", "ship: 3, userid: 4, other: 5");
+        theirs.table().updateSchema().renameColumn("route.other", "userId").commit();
+        attach();
+        own = own.change("route", "route", "struct<ship: string, userId: string>");
+
+        assertThatThrownBy(this::routes).hasMessageContaining("another shape");
+    }
+
+    @Test
     void innerFieldsWithoutIdsGoByTheNameMapping() throws Exception {
         create(ROUTE, "struct<ship: string, port: string>");
         theirs.table()
