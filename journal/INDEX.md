@@ -97,6 +97,7 @@
 | [One runner for a credential](decisions/one-runner-for-a-credential.md) | 2027-01-08 | decided |  |
 | [Statements through the SQL server](decisions/statements-through-the-sql-server.md) | 2027-01-08 | decided |  |
 | [Warm queries](decisions/warm-queries.md) | 2027-01-08 | decided |  |
+| [What readers may believe](decisions/what-readers-may-believe.md) | 2027-01-09 | in use |  |
 
 ## Decisions: recovery
 
@@ -210,6 +211,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
+| [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 
 ## Runs: queries
 
@@ -227,6 +229,7 @@
 | [The five queries at 92a79fe9](runs/five-queries-at-92a79fe9.md) | 2027-01-08 | past |  |
 | [Tidewater at c1699c64, against 16e4f065](runs/tidewater-at-c1699c64.md) | 2027-01-08 | past |  |
 | [Tidewater: a52c9bd0 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-09 | past |  |
+| [What the fixes cost at c75de4a7](runs/what-the-fixes-cost-at-c75de4a7.md) | 2027-01-09 | past |  |
 
 ## Runs: stores
 
@@ -248,7 +251,11 @@
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
+| [Are the changed tests as strict as at 30b91500?](runs/changed-tests-since-30b91500.md) | 2027-01-09 | past |  |
 | [Testing the clients and connectors at 30b91500](runs/testing-the-clients-and-connectors-at-30b91500.md) | 2027-01-09 | done |  |
+| [Testing the fixes to recovery at cc470ae1](runs/testing-the-fixes-to-recovery-at-cc470ae1.md) | 2027-01-09 | past |  |
+| [Testing the fixes to statements, inputs and the cache](runs/testing-the-fixes-to-statements-and-inputs.md) | 2027-01-09 | past |  |
+| [The fixes to keyed tables, at 9c5d8267](runs/the-fixes-to-keyed-tables-at-9c5d8267.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
@@ -337,18 +344,19 @@
 | [A stopped cluster lost its ports](bugs/catalog/a-stopped-cluster-lost-its-ports.md) | 2027-01-08 | fixed |  |
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
 | [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
+| [A bug in one request could stop every voter](bugs/catalog/a-bug-in-one-request-could-stop-every-voter.md) | 2027-01-09 | open | K29 |
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
+| [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
-| [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | open | rows/41 |
-| [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | open | outside/57 |
+| [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
 | [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
+| [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | open | core/90 |
 | [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
-| [Python raised an error for a saved commit](bugs/catalog/python-raised-an-error-for-a-saved-commit.md) | 2027-01-09 | open | statements/50 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
-| [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | open | leads/66 |
+| [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |
 
 ## Bugs: queries
 
@@ -428,28 +436,52 @@
 | [The SQL client did not try a server that was back](bugs/queries/the-sql-client-did-not-try-again.md) | 2027-01-08 | fixed |  |
 | [The SQL server grew by a gigabyte](bugs/queries/the-sql-server-grew-by-a-gigabyte.md) | 2027-01-08 | fixed |  |
 | [A DELETE inside a nested comment ran](bugs/queries/a-delete-inside-a-nested-comment-ran.md) | 2027-01-09 | fixed | statements/01 |
-| [A bound date became a number or a time](bugs/queries/a-bound-date-became-a-number-or-a-time.md) | 2027-01-09 | open | statements/51 |
 | [A busy front doubled rows that passed through the log](bugs/queries/a-busy-front-doubled-rows-that-passed-through-the-log.md) | 2027-01-09 | fixed |  |
+| [A busy front listed deleted files](bugs/queries/a-busy-front-listed-deleted-files.md) | 2027-01-09 | fixed | E15 |
+| [A dead row's value refused Trino](bugs/queries/a-dead-row-refused-trino.md) | 2027-01-09 | fixed | engines/08 |
 | [A filter on a local Parquet file gave nulls](bugs/queries/a-filter-on-a-local-parquet-file-gave-nulls.md) | 2027-01-09 | fixed | statements/12 |
+| [A frozen runner kept its queries](bugs/queries/a-frozen-runner-kept-its-queries.md) | 2027-01-09 | fixed | faults/02 |
 | [A join in Trino showed two versions of a row](bugs/queries/a-trino-join-showed-two-versions-of-a-row.md) | 2027-01-09 | fixed | engines/01 |
+| [A misread value inside an attached struct refused no engine](bugs/queries/an-attached-inner-value-refused-no-engine.md) | 2027-01-09 | fixed | engines/07 |
+| [A prepared INSERT filled other columns](bugs/queries/a-prepared-insert-filled-other-columns.md) | 2027-01-09 | fixed | statements/05 |
+| [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
-| [A rename of another column failed an UPDATE](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | open | rows/47 |
+| [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
+| [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
+| [A statement gave up behind a slow one](bugs/queries/a-statement-gave-up-behind-a-slow-one.md) | 2027-01-09 | fixed | statements/13 |
+| [A statement that never ran was reported as in doubt](bugs/queries/a-statement-that-never-ran-was-in-doubt.md) | 2027-01-09 | fixed | statements/14 |
 | [A statement's nested values were garbled](bugs/queries/a-statements-nested-values-were-garbled.md) | 2027-01-09 | fixed | statements/06, statements/10 |
+| [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | fixed | rows/41 |
 | [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
-| [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | open | engines/51 |
+| [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | open | statements/11 |
+| [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
+| [Changes of schema starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | fixed | outside/07, rows/43 |
+| [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | fixed | engines/51 |
 | [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | open | engines/52 |
-| [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | open | rows/48 |
+| [JDBC binds a date as a number](bugs/queries/a-bound-date-became-a-number-or-a-time.md) | 2027-01-09 | open | statements/51 |
+| [JDBC bound the day after a skipped midnight](bugs/queries/jdbc-bound-the-day-after-a-skipped-midnight.md) | 2027-01-09 | fixed | statements/08 |
+| [JDBC repeats the last batch for an empty one](bugs/queries/jdbc-repeats-a-batch-for-an-empty-one.md) | 2027-01-09 | open | statements/07 |
+| [JDBC runs a batch without parameters once](bugs/queries/jdbc-runs-a-batch-without-parameters-once.md) | 2027-01-09 | open | statements/16 |
+| [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | fixed | rows/48 |
+| [One hung table stopped the front for all](bugs/queries/one-hung-table-stopped-the-front-for-all.md) | 2027-01-09 | fixed | rows/12 |
 | [Overlapping runs of `changes` repeated rows](bugs/queries/overlapping-runs-of-changes-repeated-rows.md) | 2027-01-09 | fixed | rows/10 |
 | [Pages of a file overlapped](bugs/queries/pages-of-a-file-overlapped.md) | 2027-01-09 | fixed | statements/04 |
+| [Prepared statements took every slot](bugs/queries/prepared-statements-took-every-slot.md) | 2027-01-09 | fixed | K39 |
+| [PyIceberg and Polars misread files from before a change of schema](bugs/queries/python-readers-misread-earlier-files.md) | 2027-01-09 | open | K12, engines/11, engines/04, engines/06, K43, engines/03 |
+| [PyIceberg lost -0.0 under IN](bugs/queries/pyiceberg-lost-negative-zero.md) | 2027-01-09 | fixed | engines/10 |
 | [Rows of VALUES changed each other](bugs/queries/rows-of-values-changed-each-other.md) | 2027-01-09 | fixed | statements/03 |
 | [Spark could not describe a table in full](bugs/queries/spark-could-not-describe-a-table.md) | 2027-01-09 | fixed | engines/09 |
 | [Statements bound as queries](bugs/queries/statements-bound-as-queries.md) | 2027-01-09 | fixed | statements/17, leads/07 |
-| [The plugins failed on attached codecs](bugs/queries/the-plugins-failed-on-attached-codecs.md) | 2027-01-09 | open | engines/50 |
+| [Stock Trino fails on `$entries`](bugs/queries/trino-cannot-list-entries.md) | 2027-01-09 | open | engines/13 |
+| [Stock engines keep faults of their own behind the front](bugs/queries/stock-engines-keep-faults-of-their-own.md) | 2027-01-09 | open | K13, engines/02, engines/05, engines/12, engines/15, K14, engines/16 |
+| [The Python client raised an error for a saved commit](bugs/catalog/python-raised-an-error-for-a-saved-commit.md) | 2027-01-09 | fixed | statements/50 |
+| [The plugins failed on attached codecs](bugs/queries/the-plugins-failed-on-attached-codecs.md) | 2027-01-09 | fixed | engines/50 |
 | [The word "from" split a batch](bugs/queries/the-word-from-split-a-batch.md) | 2027-01-09 | fixed | statements/09 |
-| [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | open | engines/59 |
+| [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | fixed | engines/59 |
 | [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
 | [`changes --parquet` wrote every struct as nulls](bugs/queries/changes-wrote-structs-as-nulls.md) | 2027-01-09 | fixed | newcomer/07 |
 | [`changes` did not notice a salvage](bugs/queries/changes-missed-a-salvage.md) | 2027-01-09 | fixed | K10 |
+| [`fedcat sql` waited for ever for a silent server](bugs/queries/fedcat-sql-waited-for-a-silent-server.md) | 2027-01-09 | fixed | faults/03 |
 | [`verify` failed sound tables](bugs/queries/verify-failed-sound-tables.md) | 2027-01-09 | fixed | rows/18, outside/14, rows/11 |
 | [`verify` passed a table that had lost rows](bugs/queries/verify-passed-lost-rows.md) | 2027-01-09 | fixed | rows/14, leads/06, K21 |
 
@@ -543,36 +575,58 @@
 | [An export gave a value under another backup's column](bugs/recovery/an-export-named-another-backups-column.md) | 2027-01-08 | fixed |  |
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
 | [A catalog that went back over a relocation went on at the old location](bugs/recovery/a-forgotten-relocation-went-unnoticed.md) | 2027-01-09 | fixed | recovery/05 |
-| [A catalog that went back stops its backups](bugs/recovery/a-catalog-that-went-back-stops-its-backups.md) | 2027-01-09 | open | recovery/69 |
-| [A discard overlooks a store that is attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | open | recovery/68 |
+| [A catalog that went back stops its backups](bugs/recovery/a-catalog-that-went-back-stops-its-backups.md) | 2027-01-09 | fixed | recovery/69 |
+| [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | open | recovery/85 |
+| [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
 | [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | open | leads/68 |
+| [A field that a salvage had forgotten read as null under a later backup](bugs/recovery/a-field-that-a-salvage-forgot-read-as-null.md) | 2027-01-09 | fixed | simulation/2 |
+| [A first backup with `--copy` made no notices necessary](bugs/recovery/a-casual-copy-made-no-notices-necessary.md) | 2027-01-09 | fixed | recovery/18 |
 | [A former location was never freed after a restore](bugs/recovery/a-former-location-was-never-freed-after-a-restore.md) | 2027-01-09 | fixed | recovery/21 |
-| [A keyed table drops an export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | open | recovery/61 |
-| [A purge passes rows that a restore keeps](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | open | recovery/65 |
+| [A keyed table dropped the export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | fixed | recovery/61 |
+| [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
+| [A purge passed a kept file that had the row](bugs/recovery/a-purge-passed-a-kept-file.md) | 2027-01-09 | fixed | recovery/44 |
+| [A purge passed rows that a restore kept](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | fixed | recovery/65 |
 | [A relocation leaves a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | open | leads/65 |
+| [A relocation left a log's unpublished records behind](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | fixed | recovery/62 |
 | [A relocation took a copy without the kept rows, or without some data files](bugs/recovery/a-relocation-took-an-incomplete-copy.md) | 2027-01-09 | fixed | recovery/17, recovery/28 |
-| [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | open | leads/62 |
+| [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | fixed | leads/62 |
+| [A repeated relocation put confirmed deletions in doubt](bugs/recovery/a-repeated-relocation-put-deletions-in-doubt.md) | 2027-01-09 | fixed | recovery/46 |
 | [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | open | leads/60 |
+| [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
 | [A table that a restore lost holds its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | open | leads/64 |
-| [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | open | core/60 |
-| [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | open | core/61 |
-| [An export calls records missing that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | open | recovery/66 |
+| [After a salvage, a repeated load added nothing](bugs/recovery/a-load-after-a-salvage-was-skipped.md) | 2027-01-09 | fixed | recovery/22 |
+| [After a salvage, the export offered records that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | fixed | recovery/66 |
+| [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | open | recovery/40 |
+| [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | fixed | core/60 |
+| [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | fixed | core/61 |
+| [An export called a row missing that a record had deleted](bugs/recovery/an-export-revived-a-row-that-a-record-had-deleted.md) | 2027-01-09 | fixed | keyed/12 |
 | [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | open | leads/61 |
-| [An export doubles a record that needs a widening](bugs/recovery/export-doubles-a-record-that-needs-a-widening.md) | 2027-01-09 | open | recovery/63 |
-| [An export puts a dropped column's values in a new one](bugs/recovery/export-puts-a-dropped-columns-values-in-a-new-one.md) | 2027-01-09 | open | recovery/64 |
 | [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | open | leads/67 |
-| [An export undoes a correction to null](bugs/recovery/export-undoes-a-correction-to-null.md) | 2027-01-09 | open | recovery/60 |
-| [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | open | leads/63 |
+| [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
+| [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | open | recovery/42 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
-| [Relocating a restored log loses its later records](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | open | recovery/62 |
-| [The check passes a log that the old catalog still writes](bugs/recovery/check-passes-a-log-that-the-old-catalog-still-writes.md) | 2027-01-09 | open | recovery/67 |
+| [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
+| [One lost dead file lost the table](bugs/recovery/one-lost-dead-file-lost-the-table.md) | 2027-01-09 | fixed | recovery/32, K2 |
 | [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
+| [The export called a new log's live row deleted](bugs/recovery/the-export-called-a-new-logs-row-deleted.md) | 2027-01-09 | fixed | recovery/49 |
 | [The export called an updated row deleted](bugs/recovery/the-export-called-an-updated-row-deleted.md) | 2027-01-09 | fixed | recovery/30 |
 | [The export could not tell which edits had been saved](bugs/recovery/the-export-could-not-tell-which-edits-were-saved.md) | 2027-01-09 | fixed | recovery/12, recovery/13, recovery/14, recovery/15, recovery/29, leads/08 |
+| [The export doubled a record that waited for a widening](bugs/recovery/export-doubles-a-record-that-needs-a-widening.md) | 2027-01-09 | fixed | recovery/63 |
+| [The export gave a dropped column's values to a new column of its name](bugs/recovery/export-puts-a-dropped-columns-values-in-a-new-one.md) | 2027-01-09 | fixed | recovery/64 |
+| [The export misjudged a load that was repeated after the restore](bugs/recovery/the-export-misjudged-a-repeated-load.md) | 2027-01-09 | fixed | recovery/47, recovery/48 |
 | [The export read kept records by a mapping that they never had](bugs/recovery/the-export-read-old-records-by-the-present-mapping.md) | 2027-01-09 | fixed | recovery/06, recovery/07 |
+| [The export undid a correction to null](bugs/recovery/export-undoes-a-correction-to-null.md) | 2027-01-09 | fixed | recovery/60 |
+| [The guide to purges said to erase metadata that the table needs](bugs/recovery/the-guide-to-purges-said-to-erase-needed-metadata.md) | 2027-01-09 | open | recovery/45 |
+| [The health hid a quarantine](bugs/recovery/the-health-hid-a-quarantine.md) | 2027-01-09 | fixed | newcomer/04 |
+| [The rows of a later table without a file store are in no export](bugs/recovery/a-later-table-without-files-is-in-no-export.md) | 2027-01-09 | open | recovery/86 |
+| [The rows of a table that was created after the backup were in no export](bugs/recovery/a-table-from-after-the-backup-was-in-no-export.md) | 2027-01-09 | fixed | newcomer/03 |
+| [`backup check` missed a living catalog's ingests into the log](bugs/recovery/check-passes-a-log-that-the-old-catalog-still-writes.md) | 2027-01-09 | fixed | recovery/67 |
+| [`backup check` passed a reused key whose notice was lost with the holds](bugs/recovery/a-notice-was-lost-with-the-holds.md) | 2027-01-09 | fixed | recovery/19, K20 |
 | [`backup check` stopped reading a lane at a record that did not fit](bugs/recovery/the-check-stopped-at-a-bad-record.md) | 2027-01-09 | fixed | recovery/27 |
+| [`fedcat up --restore` moved rows before their columns could be added again](bugs/recovery/up-moved-restored-rows-too-early.md) | 2027-01-09 | fixed | newcomer/05 |
+| [`fedcat up` on running nodes took no backups](bugs/recovery/up-took-no-backups-on-running-nodes.md) | 2027-01-09 | fixed | newcomer/01 |
 
 ## Bugs: security
 
@@ -613,6 +667,7 @@
 | [A pool's key redefined a followed source](bugs/security/a-pools-key-redefined-a-followed-source.md) | 2027-01-09 | fixed | core/06 |
 | [A statement stored rows from a forged cache](bugs/security/a-statement-stored-rows-from-a-forged-cache.md) | 2027-01-09 | fixed | core/04, K24 |
 | [A tenant used the pool's credential for a lake](bugs/security/a-tenant-used-the-pools-credential-for-a-lake.md) | 2027-01-09 | fixed | core/07 |
+| [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | open | K26 |
 
 ## Bugs: stores
 
@@ -660,7 +715,7 @@
 | [`verify` passed a table that lacked rows](bugs/stores/verify-passed-a-table-that-lacked-rows.md) | 2027-01-06 | fixed | B11 |
 | [A detached store took the note of the table's places along](bugs/stores/a-detached-store-took-the-note-of-places-along.md) | 2027-01-07 | fixed | N226 |
 | [A killed process left copies of rows on the disk](bugs/stores/a-killed-process-left-copies-of-rows.md) | 2027-01-07 | fixed | N143 |
-| [A login or a compressed batch could fill the heap](bugs/stores/a-login-or-a-compressed-batch-could-fill-the-heap.md) | 2027-01-07 | open | E47 |
+| [A login or a compressed batch could fill the heap](bugs/stores/a-login-or-a-compressed-batch-could-fill-the-heap.md) | 2027-01-07 | fixed | E47 |
 | [Verify passed an empty lane that had lost writes](bugs/stores/verify-passed-an-empty-lane-that-had-lost-writes.md) | 2027-01-07 | fixed | N215 |
 | [`verify` never counted a topic again](bugs/stores/verify-never-counted-a-topic-again.md) | 2027-01-07 | fixed | B49 |
 | [A field that an owner had dropped from a struct still showed](bugs/stores/a-dropped-inner-field-still-showed.md) | 2027-01-08 | fixed |  |
@@ -668,11 +723,14 @@
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
 | [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
-| [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | open | outside/59 |
+| [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | fixed | outside/59 |
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
+| [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | open | K15, outside/19 |
 | [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16 |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
+| [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
+| [A note's writer failed when a quicker one replaced the note](bugs/stores/a-notes-writer-failed-when-another-replaced-it.md) | 2027-01-09 | fixed | simulation/30 |
 | [A path through `payload` nulled the other columns](bugs/stores/a-path-through-payload-nulled-other-columns.md) | 2027-01-09 | fixed | keyed/51 |
 | [A proxy's 404 set sound records aside](bugs/stores/a-proxys-404-set-sound-records-aside.md) | 2027-01-09 | fixed | rows/01, outside/04 |
 | [A record with both the key and the path `m.ts` failed under a format](bugs/stores/a-key-beside-its-path-failed-under-a-format.md) | 2027-01-09 | fixed | K46 |
@@ -680,21 +738,26 @@
 | [A snapshot's rows lost their values in the order's columns](bugs/stores/a-snapshot-erased-the-orders-values.md) | 2027-01-09 | fixed | keyed/19 |
 | [A table with a partition of fixed bytes was refused](bugs/stores/a-partition-of-fixed-bytes-was-refused.md) | 2027-01-09 | fixed | outside/15 |
 | [A tombstone missed its row, or took another](bugs/stores/a-tombstone-missed-its-row.md) | 2027-01-09 | fixed | keyed/16, keyed/26, leads/04 |
-| [A tombstone with an optional Avro key deleted nothing](bugs/stores/a-tombstone-with-an-optional-avro-key-deleted-nothing.md) | 2027-01-09 | open | outside/58 |
-| [A truncated log could not be attached again](bugs/stores/a-truncated-log-could-not-be-attached-again.md) | 2027-01-09 | open | rows/44 |
+| [A tombstone with an optional Avro key deleted nothing](bugs/stores/a-tombstone-with-an-optional-avro-key-deleted-nothing.md) | 2027-01-09 | fixed | outside/58 |
+| [A truncated log could not be attached again](bugs/stores/a-truncated-log-could-not-be-attached-again.md) | 2027-01-09 | fixed | rows/44 |
 | [A wrong total refused a sound attached table](bugs/stores/a-wrong-total-refused-an-attached-table.md) | 2027-01-09 | fixed | again/03 |
 | [An added column hid the owner's values](bugs/stores/an-added-column-hid-an-owners-values.md) | 2027-01-09 | fixed | K17 |
 | [An added column made old Avro and Protobuf records bad](bugs/stores/an-added-column-made-old-records-bad.md) | 2027-01-09 | fixed | outside/53 |
+| [An added inner field read its namesake](bugs/stores/an-added-inner-field-read-its-namesake.md) | 2027-01-09 | fixed | outside/60 |
 | [An attached decimal in split bytes failed every query](bugs/stores/an-attached-decimal-in-split-bytes-failed.md) | 2027-01-09 | fixed | again/04, K46 |
 | [An attached table's deleted row came back](bugs/stores/an-owners-deleted-row-came-back.md) | 2027-01-09 | fixed | outside/01 |
-| [An ingested null read as a field of another column](bugs/stores/an-ingested-null-read-as-a-field-of-another-column.md) | 2027-01-09 | open | inputs/53 |
+| [An ingested null read as a field of another column](bugs/stores/an-ingested-null-read-as-a-field-of-another-column.md) | 2027-01-09 | fixed | inputs/53 |
 | [An optional Protobuf field read as its declared default](bugs/stores/an-unsent-protobuf-field-read-as-its-default.md) | 2027-01-09 | fixed | outside/54 |
+| [An upgrade turned an inner field into a retired one](bugs/stores/an-upgrade-turned-an-inner-field-into-a-retired-one.md) | 2027-01-09 | fixed | outside/62 |
+| [Another inner field took a dropped one's place](bugs/stores/another-inner-field-took-a-dropped-ones-place.md) | 2027-01-09 | fixed | outside/61 |
 | [Equality deletes by a dropped column were refused](bugs/stores/equality-deletes-by-a-dropped-column-were-refused.md) | 2027-01-09 | fixed | outside/16 |
 | [Inner fields of an attached table went by name](bugs/stores/inner-fields-of-attached-tables-went-by-name.md) | 2027-01-09 | fixed | outside/02, outside/03, outside/08, outside/09, outside/10, outside/55 |
 | [Old schemas piled up until a table could not be read](bugs/stores/old-schemas-piled-up.md) | 2027-01-09 | fixed | stress/03 |
 | [Protobuf types that a registry knows by itself were not read](bugs/stores/protobuf-types-that-a-registry-knows-were-not-read.md) | 2027-01-09 | fixed | outside/05, outside/06 |
 | [Protobuf's JSON values were misread](bugs/stores/protobufs-json-values-were-misread.md) | 2027-01-09 | fixed | outside/12, outside/18 |
+| [Rows were cached in an empty mount point](bugs/stores/rows-were-cached-in-an-empty-mount-point.md) | 2027-01-09 | fixed | newcomer/02 |
 | [Schemas and keys that a registry accepts were refused](bugs/stores/what-a-registry-accepts-was-refused.md) | 2027-01-09 | fixed | outside/11, outside/13, outside/17, again/02 |
+| [Timestamps from the future stopped a lane](bugs/stores/timestamps-from-the-future-stopped-a-lane.md) | 2027-01-09 | fixed | again/01 |
 | [Two million graves did not fit a heap of the advised size](bugs/stores/graves-outgrew-the-heap.md) | 2027-01-09 | fixed | keyed/27 |
 | [With the guide's settings, a null read as its column's default](bugs/stores/a-null-read-as-the-columns-default.md) | 2027-01-09 | fixed | keyed/06 |
 
@@ -750,7 +813,7 @@
 | [A row of many long values ended every pool](bugs/workers/a-row-of-many-long-values-ended-every-pool.md) | 2027-01-07 | open | N235, N237, N238 |
 | [A source without recorded bounds was freed without a search](bugs/workers/a-source-without-recorded-bounds-was-freed-without-a-search.md) | 2027-01-07 | fixed | N133 |
 | [A stale proof spared the search for copies](bugs/workers/a-stale-proof-spared-the-search-for-copies.md) | 2027-01-07 | fixed | N130 |
-| [An endless round stopped its queue](bugs/workers/an-endless-round-stopped-its-queue.md) | 2027-01-07 | open | N205, N206 |
+| [An endless round stopped its queue](bugs/workers/an-endless-round-stopped-its-queue.md) | 2027-01-07 | fixed | N205, N206 |
 | [Deleted rows were freed before the search for them](bugs/workers/deleted-rows-were-freed-before-the-search-for-them.md) | 2027-01-07 | fixed | N132 |
 | [Dropped tables filled a pool's heap](bugs/workers/dropped-tables-filled-a-pools-heap.md) | 2027-01-07 | fixed | N163 |
 | [Holds that were posted again forgot the missing tables](bugs/workers/new-holds-forgot-the-missing-tables.md) | 2027-01-07 | fixed | N221 |
@@ -764,38 +827,56 @@
 | [A cached file lacked live rows](bugs/workers/a-cached-file-lacked-live-rows.md) | 2027-01-09 | fixed | rows/13, rows/04, rows/03, K11 |
 | [A catalog that went back deleted a confirmed load](bugs/workers/edits-left-no-evidence-in-their-store.md) | 2027-01-09 | fixed | recovery/01, recovery/02 |
 | [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
+| [A collector freed deleted rows before it had noted its search](bugs/workers/a-collector-freed-deleted-rows-before-its-proof-was-saved.md) | 2027-01-09 | fixed | faults/05 |
+| [A collector with a list of locations trimmed the records of a table that the list left out](bugs/workers/a-collector-passed-over-a-real-reader-of-its-log.md) | 2027-01-09 | fixed | K1 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
-| [A failed upload lost bad records](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | open | faults/45 |
-| [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21 |
-| [A late read doubled a key](bugs/workers/a-late-read-doubled-a-key.md) | 2027-01-09 | open | faults/42 |
+| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, K7 |
+| [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
+| [A delete was taken for a deferred key's](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | open | keyed/34 |
+| [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21, inputs/32 |
+| [A late read doubled a key](bugs/workers/a-late-read-doubled-a-key.md) | 2027-01-09 | fixed | faults/42 |
 | [A link lost a partition's value](bugs/workers/a-link-lost-a-partitions-value.md) | 2027-01-09 | fixed | inputs/02, inputs/03, inputs/04 |
 | [A load mistook a directory's values](bugs/workers/a-load-mistook-a-directorys-values.md) | 2027-01-09 | fixed | inputs/06, inputs/07 |
 | [A load under a name was forgotten](bugs/workers/a-load-under-a-name-was-forgotten.md) | 2027-01-09 | fixed | inputs/20, inputs/25 |
 | [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
-| [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | open | keyed/52 |
+| [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
+| [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
+| [A purge did not say that remembered deletes keep their order](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | open | leads/11, leads/85 |
+| [A purge left erased values in the bounds of manifests, indexes and heads](bugs/workers/a-purge-left-values-in-bounds.md) | 2027-01-09 | fixed | rows/06, rows/07 |
+| [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
+| [A purge succeeded while a row store or a former location still had the row](bugs/workers/a-purge-took-unsearched-places-for-empty.md) | 2027-01-09 | fixed | rows/08, rows/17, leads/13 |
+| [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | fixed | keyed/52 |
+| [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
 | [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | open | rows/42 |
-| [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | open | rows/49 |
+| [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | fixed | rows/49 |
+| [A stopped lane's backlog starved the other lanes](bugs/workers/a-stopped-lanes-backlog-starved-the-others.md) | 2027-01-09 | fixed | keyed/32 |
 | [A struct's field in another case became null](bugs/workers/a-structs-field-in-another-case-became-null.md) | 2027-01-09 | fixed | inputs/01, inputs/26 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
+| [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
 | [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
 | [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
 | [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
+| [An input without a name was refused](bugs/workers/an-input-without-a-name-was-refused.md) | 2027-01-09 | fixed | inputs/31 |
 | [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
-| [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | open | rows/46 |
-| [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | issue 52 |
+| [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | fixed | rows/46 |
+| [Bad records were published dead after their upload had failed](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | fixed | faults/45 |
+| [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
 | [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
 | [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
+| [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
+| [One hung read stopped every later reader](bugs/workers/one-hung-read-stopped-every-later-reader.md) | 2027-01-09 | fixed | rows/15 |
 | [Parquet values were changed to fit](bugs/workers/parquet-values-were-changed-to-fit.md) | 2027-01-09 | fixed | inputs/17 |
 | [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
 | [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
-| [Schema changes starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | open | rows/43 |
 | [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
+| [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
+| [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |

@@ -1,4 +1,5 @@
 """Builds once, and runs test classes and scripts side by side. .ci/run starts this, with the scripts on standard input."""
+
 import argparse
 import os
 import shutil
@@ -12,7 +13,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
-
 import results
 import weights
 from jobs import Job, Script, select
@@ -31,8 +31,9 @@ def run(job: Job, cores: list[int]) -> Result:
     job.output.mkdir(parents=True)
     contain = [sys.executable, str(Path(__file__).with_name("contain.py")), ",".join(map(str, cores)), str(LIMIT_S)]
     try:
-        printed = subprocess.check_output([*contain, str(job.output / "log"), *job.command()],
-                                          cwd=job.directory, env={**os.environ, "REPORTS": str(job.output)})
+        printed = subprocess.check_output(
+            [*contain, str(job.output / "log"), *job.command()], cwd=job.directory, env={**os.environ, "REPORTS": str(job.output)}
+        )
     except (OSError, subprocess.CalledProcessError) as cause:
         return Result(job, Weight(0, 0, 0), [results.Test(job.name, "starts", results.FAILED, detail=str(cause))])
     status, seconds, used, gib = map(float, printed.split())

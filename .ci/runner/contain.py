@@ -4,6 +4,7 @@
 
 It prints the command's exit status, the seconds, the processor seconds and the peak GiB of all its processes together.
 """
+
 import ctypes
 import os
 import signal
@@ -51,8 +52,14 @@ def main(cores: str, limit_s: str, log: str, *command: str) -> None:
     status, peak = None, 0.0
     try:
         with open(log, "w") as out:
-            job = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True,
-                                   preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD]))
+            job = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=out,
+                stderr=out,
+                start_new_session=True,
+                preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD]),
+            )
         while status is None and time.monotonic() - began < float(limit_s):
             # At once, since a test that waits for a node to end would take its zombie for the node.
             pid, ended = os.waitpid(-1, os.WNOHANG)

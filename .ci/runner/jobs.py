@@ -1,4 +1,5 @@
 """What there is to run: the test classes of the tree, and the scripts."""
+
 import os
 import re
 import subprocess
@@ -66,11 +67,26 @@ class TestClass(Job):
         java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         return [
             str(ROOT / ".ci/alone"),
-            *(["env", "FEDCAT_TEST_NODES=1"] if self.is_it else []), str(java), "-ea", *self.options(plugin), f"-Dbasedir={self.directory}",
-            "-Djqwik.reporting.onlyfailures=true", f"-Djqwik.database={self.output}/jqwik-database",
-            "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",
-            "--select-class", self.qualified, "--reports-dir", str(self.output),
-            "--fail-if-no-tests", "--disable-banner", "--disable-ansi-colors", "--details-theme", "ascii",
+            *(["env", "FEDCAT_TEST_NODES=1"] if self.is_it else []),
+            str(java),
+            "-ea",
+            *self.options(plugin),
+            f"-Dbasedir={self.directory}",
+            "-Djqwik.reporting.onlyfailures=true",
+            f"-Djqwik.database={self.output}/jqwik-database",
+            "-cp",
+            os.pathsep.join(map(str, class_path)),
+            "org.junit.platform.console.ConsoleLauncher",
+            "execute",
+            "--select-class",
+            self.qualified,
+            "--reports-dir",
+            str(self.output),
+            "--fail-if-no-tests",
+            "--disable-banner",
+            "--disable-ansi-colors",
+            "--details-theme",
+            "ascii",
         ]
 
     def options(self, plugin: str) -> list[str]:
@@ -90,7 +106,8 @@ def test_classes() -> list[TestClass]:
     return [
         TestClass(f"{found['module']}/{found['name']}", found["module"], found["path"].replace("/", "."))
         for file in sorted(set(listed.splitlines()))
-        if (found := TEST_SOURCE.fullmatch(file)) and (ROOT / file).exists()
+        if (found := TEST_SOURCE.fullmatch(file))
+        and (ROOT / file).exists()
         and re.search(rf"^(public |final )*class {found['name']}\b", (ROOT / file).read_text(), re.MULTILINE)
     ]
 

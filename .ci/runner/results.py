@@ -1,4 +1,5 @@
 """What came of each job, by its exit status and its tests' reports."""
+
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -61,8 +62,10 @@ def judge(job: Job, status: int, tests: list[Test]) -> list[Test]:
 
 def line(result: Result) -> str:
     took = result.took
-    return (f"{'FAILED' if result.failures else 'ok':6} {result.job.name:52} {len(result.tests):4} tests "
-            f"{took.seconds:5.0f} s {took.seconds * took.cores:5.0f} processor s {took.gib:4.1f} GiB")
+    return (
+        f"{'FAILED' if result.failures else 'ok':6} {result.job.name:52} {len(result.tests):4} tests "
+        f"{took.seconds:5.0f} s {took.seconds * took.cores:5.0f} processor s {took.gib:4.1f} GiB"
+    )
 
 
 def explanation(result: Result) -> str:
@@ -82,12 +85,17 @@ def summary(results: list[Result], seconds: float) -> str:
     slow_jobs = sorted(results, key=lambda result: -result.took.seconds)[:15]
     slow_tests = sorted(tests, key=lambda test: -test.seconds)[:15]
     used = sum(result.took.seconds * result.took.cores for result in results)
-    return "\n".join([
-        "\nThe slowest jobs:", *map(line, slow_jobs),
-        "\nThe slowest tests:", *(f"{test.seconds:5.0f} s  {test.owner} {test.name}" for test in slow_tests),
-        "", *(f"skipped  {test.owner} {test.name}" for test in tests if test.verdict == SKIPPED),
-        *(f"FAILED   {test.owner} {test.name}" for result in failed for test in result.failures),
-        *([f"To debug those: .ci/run {' '.join(result.job.name for result in failed)}"] if failed else []),
-        f"{len(results)} jobs took {seconds / 60:.1f} minutes and {used:.0f} processor seconds. Their logs are in target/ci.",
-        f"{counts[PASSED]} passed, {counts[FAILED]} failed",
-    ])
+    return "\n".join(
+        [
+            "\nThe slowest jobs:",
+            *map(line, slow_jobs),
+            "\nThe slowest tests:",
+            *(f"{test.seconds:5.0f} s  {test.owner} {test.name}" for test in slow_tests),
+            "",
+            *(f"skipped  {test.owner} {test.name}" for test in tests if test.verdict == SKIPPED),
+            *(f"FAILED   {test.owner} {test.name}" for result in failed for test in result.failures),
+            *([f"To debug those: .ci/run {' '.join(result.job.name for result in failed)}"] if failed else []),
+            f"{len(results)} jobs took {seconds / 60:.1f} minutes and {used:.0f} processor seconds. Their logs are in target/ci.",
+            f"{counts[PASSED]} passed, {counts[FAILED]} failed",
+        ]
+    )

@@ -1,4 +1,5 @@
 """Decides which jobs start, and on which cores."""
+
 import math
 
 from weights import Weight
@@ -26,7 +27,7 @@ class Schedule:
         widest = max((self.width(name) for name in timed), default=1)
         # In whole widths, since a remainder would stand idle.
         # Rounded up, since the others get what the timed jobs leave, but not the reverse.
-        self.reserve = cores[:int(widest * max(1, math.ceil(share * len(cores) / widest)))]
+        self.reserve = cores[: int(widest * max(1, math.ceil(share * len(cores) / widest)))]
 
     def start(self) -> dict[str, list[int]]:
         """The jobs to start now, with their cores. None passes a longer one of its kind, which could then wait for ever."""

@@ -1,4 +1,5 @@
 """A runner that lost a job or a failure would pass anything."""
+
 import os
 import socket
 import subprocess
@@ -7,9 +8,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-import psutil
-
 import jobs
+import psutil
 from jobs import Job, Script
 from results import FAILED, PASSED, SKIPPED, Test, judge, reported
 from schedule import Schedule

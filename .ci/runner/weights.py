@@ -1,4 +1,5 @@
 """What each job takes: measured in weights.txt, and set by hand in timed.txt."""
+
 from dataclasses import dataclass, replace
 from pathlib import Path
 

@@ -73,11 +73,23 @@ class Rig:
         """The first column is the key. No row moves until it is told to. The name gets a number, since tests share the catalog."""
         name = f"{name}_{next(self._numbers)}"
         lanes: dict[str, Row] = {"log": {"lanes": 2}, "rows": {"lanes": 2}, "files": {}}
-        self.run("table", "create", "--no-check", "-f", "-", stdin=json.dumps({
-            "table": f"t.{name}",
-            **definition,
-            "columns": [{"name": column, "type": kind, "key": i == 0} for i, (column, kind) in enumerate(columns.items())],
-            "sources": [{"name": kind, "kind": kind, "location": f"{self.dir}/{name}/{kind}", **more} for kind, more in lanes.items()]}))
+        self.run(
+            "table",
+            "create",
+            "--no-check",
+            "-f",
+            "-",
+            stdin=json.dumps(
+                {
+                    "table": f"t.{name}",
+                    **definition,
+                    "columns": [{"name": column, "type": kind, "key": i == 0} for i, (column, kind) in enumerate(columns.items())],
+                    "sources": [
+                        {"name": kind, "kind": kind, "location": f"{self.dir}/{name}/{kind}", **more} for kind, more in lanes.items()
+                    ],
+                }
+            ),
+        )
         return f"t.{name}"
 
     def ingest(self, table: str, rows: Iterable[Row]) -> None:

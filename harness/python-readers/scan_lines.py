@@ -23,19 +23,52 @@ from pyiceberg.types import ListType, MapType, StructType
 MAX_ENTRIES = 2
 S3_SETTINGS = ("s3.endpoint", "s3.region", "s3.access-key-id", "s3.secret-access-key")
 PARSERS: dict[str, Callable[[str], Any]] = {
-    "boolean": json.loads, "int": int, "long": int, "float": lambda text: pa.scalar(float(text), pa.float32()).as_py(), "double": float,
-    "decimal": Decimal, "date": dt.date.fromisoformat, "time": dt.time.fromisoformat, "timestamp": dt.datetime.fromisoformat,
-    "timestamptz": dt.datetime.fromisoformat, "string": str, "uuid": uuid.UUID, "binary": base64.b64decode}
+    "boolean": json.loads,
+    "int": int,
+    "long": int,
+    "float": lambda text: pa.scalar(float(text), pa.float32()).as_py(),
+    "double": float,
+    "decimal": Decimal,
+    "date": dt.date.fromisoformat,
+    "time": dt.time.fromisoformat,
+    "timestamp": dt.datetime.fromisoformat,
+    "timestamptz": dt.datetime.fromisoformat,
+    "string": str,
+    "uuid": uuid.UUID,
+    "binary": base64.b64decode,
+}
 IN_PYICEBERG: dict[str, Callable[..., Any]] = {
-    "AND": ex.And, "OR": ex.Or, "NOT": ex.Not, "IS NULL": ex.IsNull, "STARTS": ex.StartsWith,
-    "IN": lambda column, *values: ex.In(column, values), "=": ex.EqualTo, "<>": ex.NotEqualTo,
-    "<": ex.LessThan, "<=": ex.LessThanOrEqual, ">": ex.GreaterThan, ">=": ex.GreaterThanOrEqual, "TRUE": ex.AlwaysTrue,
-    "BETWEEN": lambda column, low, high: ex.And(ex.GreaterThanOrEqual(column, low), ex.LessThanOrEqual(column, high))}
+    "AND": ex.And,
+    "OR": ex.Or,
+    "NOT": ex.Not,
+    "IS NULL": ex.IsNull,
+    "STARTS": ex.StartsWith,
+    "IN": lambda column, *values: ex.In(column, values),
+    "=": ex.EqualTo,
+    "<>": ex.NotEqualTo,
+    "<": ex.LessThan,
+    "<=": ex.LessThanOrEqual,
+    ">": ex.GreaterThan,
+    ">=": ex.GreaterThanOrEqual,
+    "TRUE": ex.AlwaysTrue,
+    "BETWEEN": lambda column, low, high: ex.And(ex.GreaterThanOrEqual(column, low), ex.LessThanOrEqual(column, high)),
+}
 IN_POLARS: dict[str, Callable[..., Any]] = {
-    "AND": operator.and_, "OR": operator.or_, "NOT": operator.invert, "IS NULL": pl.Expr.is_null,
+    "AND": operator.and_,
+    "OR": operator.or_,
+    "NOT": operator.invert,
+    "IS NULL": pl.Expr.is_null,
     "STARTS": lambda column, start: column.str.starts_with(start),
-    "IN": lambda column, *values: column.is_in(pl.select(pl.concat_list(values)).to_series()), "=": operator.eq, "<>": operator.ne,
-    "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge, "TRUE": lambda: pl.lit(True), "BETWEEN": pl.Expr.is_between}
+    "IN": lambda column, *values: column.is_in(pl.select(pl.concat_list(values)).to_series()),
+    "=": operator.eq,
+    "<>": operator.ne,
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
+    "TRUE": lambda: pl.lit(True),
+    "BETWEEN": pl.Expr.is_between,
+}
 
 
 def build(tree: dict[str, Any], operators: dict[str, Callable[..., Any]], operands: Callable[[str, list[str]], list[Any]]) -> Any:

@@ -11,13 +11,12 @@ from typing import Any, NamedTuple
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
+import rig
 from pyiceberg.expressions import EqualTo
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.schema import Schema
 from pyiceberg.typedef import Record
 from pyiceberg.types import NestedField
-
-import rig
 
 MOMENT = dt.datetime(2027, 1, 4, 8, 0, 0, 123000)
 EPOCH = dt.datetime(1970, 1, 1)
@@ -41,19 +40,30 @@ LABELS = {
     "text": Column("binary", pa.array(["\\x41", "é"]), [b"\\x41", "é".encode()], ["\\x5Cx41", "\\xC3\\xA9"]),
     "json": Column("string", pa.array(['{"a": 1}', "[]"], pa.json_()), ['{"a": 1}', "[]"], ['{"a": 1}', "[]"]),
     "small": same("long", [-128, 127], pa.int8()),
-    "zoned": Column("timestamp", pa.array([MOMENT, BEFORE], pa.timestamp("us", "UTC")), [MOMENT, BEFORE],
-                    ["2027-01-04 08:00:00.123", "1969-12-31 23:59:59"]),
+    "zoned": Column(
+        "timestamp",
+        pa.array([MOMENT, BEFORE], pa.timestamp("us", "UTC")),
+        [MOMENT, BEFORE],
+        ["2027-01-04 08:00:00.123", "1969-12-31 23:59:59"],
+    ),
     "clock": same("time", [dt.time(16, 30), dt.time(9)], pa.time64("us")),
     "fee": same("decimal(10,2)", [Decimal("-1.00"), Decimal("80.00")], pa.decimal128(10, 2)),
 }
 UNITS = {
     "millis": same("timestamp", [MOMENT, BEFORE], pa.timestamp("ms"), ["2027-01-04 08:00:00.123", "1969-12-31 23:59:59"]),
-    "nanos": Column("timestamptz", pa.array([1999, -1999], pa.timestamp("ns", "UTC")),
-                    [EPOCH.replace(tzinfo=UTC) + dt.timedelta(microseconds=n) for n in (1, -1)],
-                    ["1970-01-01 00:00:00.000001+00", "1969-12-31 23:59:59.999999+00"]),
+    "nanos": Column(
+        "timestamptz",
+        pa.array([1999, -1999], pa.timestamp("ns", "UTC")),
+        [EPOCH.replace(tzinfo=UTC) + dt.timedelta(microseconds=n) for n in (1, -1)],
+        ["1970-01-01 00:00:00.000001+00", "1969-12-31 23:59:59.999999+00"],
+    ),
     "time_millis": same("time", [dt.time(16, 30), dt.time(9)], pa.time32("ms")),
-    "time_nanos": Column("time", pa.array([86_399_999_999_999, 1999], pa.time64("ns")), [dt.time.max, dt.time(0, 0, 0, 1)],
-                         ["23:59:59.999999", "00:00:00.000001"]),
+    "time_nanos": Column(
+        "time",
+        pa.array([86_399_999_999_999, 1999], pa.time64("ns")),
+        [dt.time.max, dt.time(0, 0, 0, 1)],
+        ["23:59:59.999999", "00:00:00.000001"],
+    ),
     "unsigned": same("long", [2**32 - 1, 1], pa.uint32()),
     "bytes": same("int", [255, 1], pa.uint8()),
     "fixed": same("binary", [b"ab", b"cd"], pa.binary(2), ["ab", "cd"]),
@@ -161,8 +171,14 @@ class AttachedTest(unittest.TestCase):
         schema = Schema(*(NestedField(i, column, kind) for i, (column, kind) in enumerate(types.items(), 1)))
         owners = self.rig.plain.create_table(f"plain.{name}", schema)
         path = self.write(with_ids(rows), **options)
-        file = DataFile.from_args(content=DataFileContent.DATA, file_path=path, file_format=FileFormat.PARQUET, partition=Record(),
-                                  record_count=len(rows), file_size_in_bytes=os.path.getsize(path))
+        file = DataFile.from_args(
+            content=DataFileContent.DATA,
+            file_path=path,
+            file_format=FileFormat.PARQUET,
+            partition=Record(),
+            record_count=len(rows),
+            file_size_in_bytes=os.path.getsize(path),
+        )
         file.spec_id = 0
         with owners.transaction() as change, change.update_snapshot().fast_append() as append:
             append.append_data_file(file)

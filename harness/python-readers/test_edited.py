@@ -3,9 +3,8 @@
 import unittest
 
 import polars as pl
-from pyiceberg.catalog import load_catalog
-
 import rig
+from pyiceberg.catalog import load_catalog
 
 
 class EditedTest(unittest.TestCase):

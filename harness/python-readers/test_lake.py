@@ -9,7 +9,6 @@ from typing import Any
 
 import polars as pl
 import pyarrow as pa
-
 import rig
 
 ROUTE = pa.struct({"port": pa.string(), "legs": pa.list_(pa.int32())})

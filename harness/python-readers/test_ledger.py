@@ -15,9 +15,8 @@ from decimal import Decimal
 from typing import Any
 
 import polars as pl
-from pyiceberg import expressions
-
 import rig
+from pyiceberg import expressions
 from rig import Row
 
 STAMPS = [dt.datetime(2027, 1, 4, 8, 0, 0, 123456), dt.datetime(1969, 12, 31, 23, 59, 59, 999999), dt.datetime.min, dt.datetime.max]
@@ -25,8 +24,8 @@ FLOATS = [0.0, -0.0, math.nan, math.inf, -math.inf]
 # The first two values of each column are the constants of its filters.
 COLUMNS: dict[str, tuple[str, list[Any]]] = {
     "b": ("boolean", [True, False]),
-    "i": ("int", [7, -1, 0, 2**31 - 1, -2**31]),
-    "l": ("long", [2**53 + 1, -1, 0, 2**63 - 1, -2**63]),
+    "i": ("int", [7, -1, 0, 2**31 - 1, -(2**31)]),
+    "l": ("long", [2**53 + 1, -1, 0, 2**63 - 1, -(2**63)]),
     "f": ("float", [1.5, *FLOATS, -2.25]),
     "d": ("double", [0.1, *FLOATS, 5e-324]),
     "dec9": ("decimal(9,2)", [Decimal(text) for text in ("12.34", "-0.01", "9999999.99", "-9999999.99")]),
@@ -84,9 +83,15 @@ class LedgerTest(unittest.TestCase):
         self.compare_rows()
         self.compare_filters()
 
-        self.rig.alter(self.table, {"op": "add", "column": "extra", "type": "decimal(38,2)"}, {"op": "rename", "column": "s", "to": "port"},
-                       {"op": "drop", "column": "l"}, {"op": "add", "column": "l", "type": "long"},
-                       {"op": "widen", "column": "i", "type": "long"}, {"op": "widen", "column": "f", "type": "double"})
+        self.rig.alter(
+            self.table,
+            {"op": "add", "column": "extra", "type": "decimal(38,2)"},
+            {"op": "rename", "column": "s", "to": "port"},
+            {"op": "drop", "column": "l"},
+            {"op": "add", "column": "l", "type": "long"},
+            {"op": "widen", "column": "i", "type": "long"},
+            {"op": "widen", "column": "f", "type": "double"},
+        )
         self.values.update(extra=[Decimal("-1.00"), Decimal("80.00")], port=self.values.pop("s"))
         for row in self.ledger:
             row.update(extra=None, l=None, port=row.pop("s"))
@@ -125,8 +130,10 @@ class LedgerTest(unittest.TestCase):
 
     def add(self, count: int) -> None:
         first = self.ledger[-1]["id"] + 1 if self.ledger else 0
-        rows = [{"id": n} | {name: [*values, None][n % (len(values) + 1)] for name, values in self.values.items()}
-                for n in range(first, first + count)]
+        rows = [
+            {"id": n} | {name: [*values, None][n % (len(values) + 1)] for name, values in self.values.items()}
+            for n in range(first, first + count)
+        ]
         self.ledger.extend(rows)
         self.rig.ingest(self.table, ({name: as_json(value) for name, value in row.items()} for row in rows))
 
@@ -144,13 +151,21 @@ class LedgerTest(unittest.TestCase):
         for name, values in self.values.items():
             present = [row for row in self.ledger if row[name] is not None]
             nans = [row["id"] for row in present if row[name] != row[name]]
-            filters = [(expressions.NotNull(name), pl.col(name).is_not_null(), [row["id"] for row in present], nans[:0]),
-                       (expressions.IsNull(name), pl.col(name).is_null(), [row["id"] for row in self.ledger if row[name] is None], [])]
+            filters = [
+                (expressions.NotNull(name), pl.col(name).is_not_null(), [row["id"] for row in present], nans[:0]),
+                (expressions.IsNull(name), pl.col(name).is_null(), [row["id"] for row in self.ledger if row[name] is None], []),
+            ]
             for compare, make in COMPARISONS.items():
                 for constant in values[:2]:
                     # In Polars, NaN is greater than every number.
-                    filters.append((make(name, constant), compare(pl.col(name), pl.lit(plain(constant), types[name])),
-                                    [row["id"] for row in present if compare(row[name], constant)], nans if compare is operator.ge else []))
+                    filters.append(
+                        (
+                            make(name, constant),
+                            compare(pl.col(name), pl.lit(plain(constant), types[name])),
+                            [row["id"] for row in present if compare(row[name], constant)],
+                            nans if compare is operator.ge else [],
+                        )
+                    )
             for in_iceberg, in_polars, ids, only_in_polars in filters:
                 with self.subTest(str(in_polars)):
                     self.assertEqual(sorted(loaded.scan(in_iceberg, ("id",)).to_arrow()["id"].to_pylist()), ids)

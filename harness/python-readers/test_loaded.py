@@ -9,7 +9,6 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-
 import rig
 
 NEW_YEAR = dt.datetime(2026, 1, 1, tzinfo=dt.UTC)
@@ -33,8 +32,12 @@ TYPES = {
 }
 SCHEMA = pa.schema({name: arrow for name, (_, arrow) in TYPES.items()})
 DELTAS = {
-    "n": "DELTA_BINARY_PACKED", "big": "DELTA_BINARY_PACKED",
-    "name": "DELTA_BYTE_ARRAY", "raw": "DELTA_LENGTH_BYTE_ARRAY", "total": "DELTA_BYTE_ARRAY"}
+    "n": "DELTA_BINARY_PACKED",
+    "big": "DELTA_BINARY_PACKED",
+    "name": "DELTA_BYTE_ARRAY",
+    "raw": "DELTA_LENGTH_BYTE_ARRAY",
+    "total": "DELTA_BYTE_ARRAY",
+}
 WRITERS: list[rig.Row] = [
     {},
     {"compression": "none", "use_dictionary": False, "store_decimal_as_integer": True, "write_page_checksum": True},
@@ -57,25 +60,35 @@ def new_rows(first: int) -> pa.Table:
         half = 1 << (bits - 1)
         return chance.choice([-half, half - 1, chance.randrange(-half, half) >> chance.randrange(bits)])
 
-    return pa.Table.from_pylist([{
-        "id": i,
-        "at": NEW_YEAR + dt.timedelta(milliseconds=chance.randrange(10 * 86_400_000)),
-        **{name: maybe(value) for name, value in {
-            "flag": chance.random() < 0.5,
-            "n": whole(32),
-            "big": whole(64) >> (i // 200 % 9),
-            "f": chance.random(),
-            "d": chance.gauss(0, 1e100),
-            "fee": Decimal(whole(30)).scaleb(-2),
-            "total": Decimal(f"{whole(126)}e-2"),
-            "due": dt.date.fromordinal(chance.randrange(1, 3_652_060)),
-            "clock": dt.time(chance.randrange(24), 59, 1, chance.randrange(10**6)),
-            "name": chance.choice(["", "a prefix ", "é😀"]) + "x" * chance.randrange(3) + str(chance.randrange(200)),
-            "raw": chance.randbytes(chance.randrange(4)),
-            "sizes": [maybe([maybe(whole(32)) for _ in range(chance.randrange(3))]) for _ in range(chance.randrange(3))],
-            "box": {"a": maybe(i), "b": maybe([maybe("b")] * chance.randrange(3))},
-            "tags": {f"k{key}": maybe(0.5) for key in range(chance.choice([0, 1, 2, 20]))},
-        }.items()}} for i in range(first, first + ROWS_EACH)], SCHEMA)
+    return pa.Table.from_pylist(
+        [
+            {
+                "id": i,
+                "at": NEW_YEAR + dt.timedelta(milliseconds=chance.randrange(10 * 86_400_000)),
+                **{
+                    name: maybe(value)
+                    for name, value in {
+                        "flag": chance.random() < 0.5,
+                        "n": whole(32),
+                        "big": whole(64) >> (i // 200 % 9),
+                        "f": chance.random(),
+                        "d": chance.gauss(0, 1e100),
+                        "fee": Decimal(whole(30)).scaleb(-2),
+                        "total": Decimal(f"{whole(126)}e-2"),
+                        "due": dt.date.fromordinal(chance.randrange(1, 3_652_060)),
+                        "clock": dt.time(chance.randrange(24), 59, 1, chance.randrange(10**6)),
+                        "name": chance.choice(["", "a prefix ", "é😀"]) + "x" * chance.randrange(3) + str(chance.randrange(200)),
+                        "raw": chance.randbytes(chance.randrange(4)),
+                        "sizes": [maybe([maybe(whole(32)) for _ in range(chance.randrange(3))]) for _ in range(chance.randrange(3))],
+                        "box": {"a": maybe(i), "b": maybe([maybe("b")] * chance.randrange(3))},
+                        "tags": {f"k{key}": maybe(0.5) for key in range(chance.choice([0, 1, 2, 20]))},
+                    }.items()
+                },
+            }
+            for i in range(first, first + ROWS_EACH)
+        ],
+        SCHEMA,
+    )
 
 
 class LoadedTest(unittest.TestCase):
@@ -89,8 +102,9 @@ class LoadedTest(unittest.TestCase):
         parts = [new_rows(i * ROWS_EACH) for i in range(len(WRITERS) + 1)]
         required = SCHEMA.set(0, SCHEMA.field(0).with_nullable(False))
         for i, options in enumerate(WRITERS):
-            pq.write_table(parts[i].cast(required), inputs / f"{i}.parquet",
-                           row_group_size=700, data_page_size=500, write_batch_size=150, **options)
+            pq.write_table(
+                parts[i].cast(required), inputs / f"{i}.parquet", row_group_size=700, data_page_size=500, write_batch_size=150, **options
+            )
         pl.DataFrame(parts[-1]).write_parquet(inputs / "polars.parquet")
         self.rig.run("load", table, inputs)
 

@@ -10,7 +10,6 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
-
 import rig
 from test_ledger import as_json
 
@@ -93,10 +92,13 @@ class NestedTest(unittest.TestCase):
 
     def test_from_another_writers_parquet(self) -> None:
         table = self.rig.create("nested_parquet", {name: COLUMNS[name] for name in ("id", "items", "tags")})
-        schema = pa.schema({
-            "id": pa.int64(),
-            "items": pa.list_(pa.struct({"sku": pa.string(), "sizes": pa.list_(pa.int16())})),
-            "tags": pa.map_(pa.string(), pa.map_(pa.int32(), pa.struct({"n": pa.uint32()})))})
+        schema = pa.schema(
+            {
+                "id": pa.int64(),
+                "items": pa.list_(pa.struct({"sku": pa.string(), "sizes": pa.list_(pa.int16())})),
+                "tags": pa.map_(pa.string(), pa.map_(pa.int32(), pa.struct({"n": pa.uint32()}))),
+            }
+        )
         self.rows = {i: {"id": i, "items": shape["items"], "tags": shape["tags"]} for i, shape in enumerate(SHAPES)}
         pq.write_table(pa.Table.from_pylist(list(self.rows.values()), schema), self.rig.dir / "nested.parquet")
         self.rig.run("ingest", table, "--source", "log", self.rig.dir / "nested.parquet")

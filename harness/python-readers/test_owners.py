@@ -6,7 +6,6 @@ import sys
 import unittest
 
 import pyarrow as pa
-
 import rig
 
 # A process of its own, whose cache is empty.

@@ -7,6 +7,16 @@ from .held import HeldClaim, HeldPin
 from .outcome import Outcome, Refused, Saved, Unknown
 
 __all__ = [
-    "CatalogError", "Client", "Cut", "HeldClaim", "HeldPin", "Outcome", "Refused", "Saved", "Source", "Table",
-    "Unavailable", "Unknown",
+    "CatalogError",
+    "Client",
+    "Cut",
+    "HeldClaim",
+    "HeldPin",
+    "Outcome",
+    "Refused",
+    "Saved",
+    "Source",
+    "Table",
+    "Unavailable",
+    "Unknown",
 ]

@@ -91,9 +91,7 @@ class Client:
         """Applies the changes together or not at all. To settle an `Unknown`, send them again under its id."""
         return self._submit("/v1/commits", {"author": self._author, "changes": changes}, request_id)
 
-    def claim(
-        self, table: str, source: str, kind: str, *, lanes: str | None = None, ttl: float = 15, force: bool = False
-    ) -> HeldClaim:
+    def claim(self, table: str, source: str, kind: str, *, lanes: str | None = None, ttl: float = 15, force: bool = False) -> HeldClaim:
         """Claims lanes such as "0-63,70", or all, to "write" or "move". `force` takes them over. Raises unless granted."""
         request = {"table": table, "source": source, "kind": kind, "lanes": lanes, "force": force}
         receipt = self._submit("/v1/claims", {**request, "holder": self._holder, "ttl_ms": round(1000 * ttl)}).or_raise()

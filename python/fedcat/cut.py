@@ -68,10 +68,9 @@ def cut_of(body: dict, asked_at: float) -> Cut:
 
 def _table_of(body: dict) -> Table:
     sources = {
-        each["name"]: Source(
-            each["name"], each["kind"], each["location"], each["mapping"], each["bounds"], each.get("marks", [])
-        )
+        each["name"]: Source(each["name"], each["kind"], each["location"], each["mapping"], each["bounds"], each.get("marks", []))
         for each in body["sources"]
     }
-    return Table(body["name"], body["id"], body["changed_at"], body["schema"]["id"], body["schema"]["columns"], sources,
-                 body.get("catalog_id"))
+    return Table(
+        body["name"], body["id"], body["changed_at"], body["schema"]["id"], body["schema"]["columns"], sources, body.get("catalog_id")
+    )

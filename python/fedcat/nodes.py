@@ -60,9 +60,7 @@ class Nodes:
         # The first is asked first. The list is replaced, never changed, because threads share it.
         self._addresses = random.sample(self._given, len(self._given))
 
-    def call(
-        self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None, is_walk: bool = False
-    ) -> Reply:
+    def call(self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None, is_walk: bool = False) -> Reply:
         """The first reply that does not ask for a retry. Raises `Unavailable` once `time.monotonic()` is `deadline`.
 
         A walk is a read of the past, which takes a node time in proportion to a table's commits.
@@ -138,8 +136,7 @@ class Nodes:
         message = f"the catalog did not answer in time ({failure or 'no node was asked'})"
         if others:
             message += (
-                f". Another catalog than this client's, {meant}, is served at {', '.join(sorted(others))}."
-                " Has the cluster been replaced?"
+                f". Another catalog than this client's, {meant}, is served at {', '.join(sorted(others))}. Has the cluster been replaced?"
             )
         raise Unavailable(message)
 

@@ -119,7 +119,10 @@ class ClientTest(unittest.TestCase):
 
     def test_a_claim_and_a_pin_outlive_their_lifetimes_until_released(self):
         with self.client.claim(self.table, "log", "write", ttl=5) as claim, self.client.pin("a job & more", ttl=5) as pin:
-            clock_ms = lambda: int(self.client.new_request_id().partition("-")[0])
+
+            def clock_ms():
+                return int(self.client.new_request_id().partition("-")[0])
+
             expiry_ms = clock_ms() + 6000
             eventually(lambda: clock_ms() > expiry_ms)
             self.assertIsInstance(self.client.commit(self.publish(claim, 0)), Saved)

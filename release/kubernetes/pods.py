@@ -31,7 +31,11 @@ class Host:
             manifest = json.load(archive.extractfile("manifest.json"))[0]
             self.image = json.load(archive.extractfile(manifest["Config"]))["config"]
             for layer in manifest["Layers"]:
-                subprocess.run(["tar", "-xz", "--exclude=dev/*", "--warning=no-unknown-keyword", "-C", self.root], input=archive.extractfile(layer).read(), check=True)
+                subprocess.run(
+                    ["tar", "-xz", "--exclude=dev/*", "--warning=no-unknown-keyword", "-C", self.root],
+                    input=archive.extractfile(layer).read(),
+                    check=True,
+                )
         self.addresses = {}
         (work / "hosts").write_text("127.0.0.1 localhost\n")
         sh("""mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns; ip link set lo up
@@ -109,7 +113,8 @@ class Pod:
             if get := probe.get("httpGet"):
                 # As the kubelet does, it dials the address and does not check the certificate.
                 opener = urllib.request.build_opener(
-                    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl._create_unverified_context()))
+                    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl._create_unverified_context())
+                )
                 opener.open(f"{get['scheme'].lower()}://{self.address}:{ports[get['port']]}{get['path']}", timeout=5)
             elif tcp := probe.get("tcpSocket"):
                 socket.create_connection((self.address, ports[tcp["port"]]), timeout=5).close()

@@ -12,7 +12,7 @@ RENAME_EXCHANGE, AT_FDCWD = 2, -100
 cluster, confined = Cluster("catalog", 2380), dict(FEDCAT_LOCATIONS=WORK + "/{namespace}")
 cluster.commit(definition(T, "", rows("shop/rows")))
 cluster.ingest([dict(id=1)], "rows", env=confined)
-(database,) = glob.glob(WORK + "/shop/rows/**/*.db", recursive=True)
+(database,) = glob.glob(WORK + "/shop/rows/*/lane-0/*.db")
 journal, other = database + "-journal", WORK + "/shop/other"
 open(journal, "w").close()
 open(other, "w").close() if CONTROL else os.mkfifo(other)
