@@ -36,6 +36,8 @@ class SimulationLongIT {
                         "salvages",
                         "snapshots of a busy front",
                         "sweeps",
+                        "edits beside a correction",
+                        "late reads",
                         "pinned cuts read through the cache",
                         "bad records",
                         "later rows sought",

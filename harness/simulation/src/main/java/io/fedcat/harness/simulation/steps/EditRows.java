@@ -46,7 +46,7 @@ final class EditRows implements Step {
         change(world, lastIds, world.dice().oneIn(3) && !world.isKeyed() ? world.source(SourceKind.ROWS) : null);
     }
 
-    private static void change(World world, List<Long> ids, @Nullable String rowStore) {
+    static void change(World world, List<Long> ids, @Nullable String rowStore) {
         List<Cells> edits = ids.stream()
                 .map(id -> world.dice().oneIn(4)
                         ? new Cells(id, Map.of())

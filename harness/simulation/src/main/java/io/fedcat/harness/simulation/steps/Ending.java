@@ -23,8 +23,21 @@ public final class Ending {
             Salvage.run(world);
         }
         steps.forEach(step -> step.end(world));
+        if (!world.isKeyed()) {
+            Races.editBesideCorrection(world);
+        }
         checkBySql(world);
         String files = world.source(SourceKind.FILES);
+        Races.readLateAcross(world, () -> moveAllTo(world, files));
+        world.machine().runFor(world.retention().multipliedBy(2));
+        world.operate("collector @ --once").require("the last collector");
+        Sighting last = world.observer().look();
+        if (last.idsIn(files).size() != last.rows().size()) {
+            throw new Violation("the movers have left rows behind");
+        }
+    }
+
+    private static void moveAllTo(World world, String files) {
         String mover = "mover @ --once --every 0s --leave 0s --to " + files + " --from ";
         for (String line : List.of(
                 "publisher @ --once",
@@ -32,12 +45,6 @@ public final class Ending {
                 mover + world.source(world.isKeyed() ? SourceKind.LOG : SourceKind.ROWS),
                 "folder @ --once")) {
             world.operate(line).require(line);
-        }
-        world.machine().runFor(world.retention().multipliedBy(2));
-        world.operate("collector @ --once").require("the last collector");
-        Sighting last = world.observer().look();
-        if (last.idsIn(files).size() != last.rows().size()) {
-            throw new Violation("the movers have left rows behind");
         }
     }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,29 @@ final class Upsert implements Step {
                 invent(world, table, log);
             }
         }
+        append(world, IntStream.range(from, sent.size()).boxed().toList());
+    }
+
+    /** A replay that reaches a key's delete would hide that the row came back before it, so this one has no deletes. */
+    @Override
+    public void end(World world) {
+        world.operate("publisher @ --once").require("publishing");
+        append(
+                world,
+                IntStream.range(0, sent.size())
+                        .filter(place -> !sent.get(place).deletes())
+                        .boxed()
+                        .toList());
+    }
+
+    private void append(World world, List<Integer> places) {
+        Table table = world.observer().table();
+        Source log = world.sourceOf(SourceKind.LOG);
         int lane = world.dice().between(0, log.lanes().count() - 1);
-        List<byte[]> appended = List.copyOf(records.subList(from, records.size()));
-        world.log("lane %s gets %s".formatted(lane, sent.subList(from, sent.size())));
-        stream.append(lane, sent.subList(from, sent.size()));
+        List<Event> events = places.stream().map(sent::get).toList();
+        List<byte[]> appended = places.stream().map(records::get).toList();
+        world.log("lane %s gets %s".formatted(lane, events));
+        stream.append(lane, events);
         world.complete("producer", job -> job.stores().log(table, log).append(lane, appended));
     }
 
