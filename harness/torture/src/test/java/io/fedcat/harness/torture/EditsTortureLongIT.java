@@ -17,7 +17,11 @@ class EditsTortureLongIT {
 
         assertThat(report.work())
                 .containsKeys(
-                        "scans of edited compared through the cache", "scans of edited compared through the front",
-                        "scans of keyed compared through the cache", "scans of keyed compared through the front");
+                        "scans of edited compared through the cache",
+                        "scans of edited compared through the front",
+                        "scans of keyed compared through the cache",
+                        "scans of keyed compared through the front",
+                        "runs of changes compared in edited",
+                        "runs of changes compared in keyed");
     }
 }

@@ -6,6 +6,7 @@ import io.fedcat.harness.torture.checks.model.Dictionary;
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Errand;
+import io.fedcat.harness.torture.history.Event.ChangesRead;
 import io.fedcat.harness.torture.history.Event.Scan;
 import io.fedcat.harness.torture.history.Event.Sent;
 import io.fedcat.harness.torture.history.Event.Told;
@@ -22,6 +23,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +44,7 @@ final class EditCheck {
     private final Dictionary rows = new Dictionary();
     private final Map<Long, Sent.Entry> byPlace = new HashMap<>();
     private final Map<String, Told> saved = new HashMap<>();
+    private Map<Long, Sent.Entry> followed = Map.of();
     private long version;
 
     private EditCheck(Evidence evidence, Findings findings, TableName table) {
@@ -72,6 +75,11 @@ final class EditCheck {
                 .filter(scan -> scan.table().equals(table) && scan.failure() == null)
                 .forEach(scan -> due.computeIfAbsent(scan.version(), at -> new ArrayList<>())
                         .add(() -> compare(scan)));
+        recording
+                .all(ChangesRead.class)
+                .filter(read -> read.table().equals(table))
+                .forEach(read -> due.computeIfAbsent(read.version(), at -> new ArrayList<>())
+                        .add(() -> checkChanges(read)));
         List<Told> answers = recording
                 .all(Told.class)
                 .filter(told -> told.table().equals(table))
@@ -141,6 +149,23 @@ final class EditCheck {
     private void checkMiss(Told told) {
         List<Long> matches = rows.matches(Errand.by(told.author()).orElseThrow());
         findings.expect(promiseAt(version), matches.isEmpty(), () -> "%s missed the rows %s".formatted(told, matches));
+    }
+
+    /** No row returns to earlier values, so the new rows are those that differ from the last run's. Only a warned correction may be left out. */
+    private void checkChanges(ChangesRead read) {
+        Map<Long, Sent.Entry> before = followed;
+        followed = rows.entries();
+        Set<Sent.Entry> owed = new HashSet<>(followed.values());
+        before.values().forEach(owed::remove);
+        List<Sent.Entry> surplus = new ArrayList<>(read.rows());
+        surplus.removeIf(owed::remove);
+        owed.removeIf(row -> read.corrected() && before.containsKey(row.id()));
+        findings.count("runs of changes compared in " + table.name());
+        findings.expect(
+                Promise.EACH_CHANGE_ONCE,
+                owed.isEmpty() && surplus.isEmpty(),
+                () -> "the changes of %s from version %s to %s lack %s, and should not have %s"
+                        .formatted(table, read.after(), read.version(), owed, surplus));
     }
 
     private void checkAnswer(Told told) {

@@ -96,6 +96,14 @@ public sealed interface Event {
     }
 
     /**
+     * What a follower of a table's changes got between two versions.
+     *
+     * @param corrected whether it was warned of a correction in the row store
+     */
+    record ChangesRead(TableName table, long after, long version, List<Sent.Entry> rows, boolean corrected)
+            implements Event {}
+
+    /**
      * What the sender of a statement was told, if anything certain.
      *
      * @param rows how many it changed

@@ -49,6 +49,7 @@ public enum Promise {
     RESTORE_KEEPS("11.6", "what a restore finds in a store stays there"),
     ONE_COMMIT("13.1", "a statement is saved as one commit or not at all, and as its sender was told"),
     EDITS_LAST("13.3", "an edited table shows what its records, statements and corrections leave"),
+    EACH_CHANGE_ONCE("13.5", "runs of changes with one cursor give each row once"),
     EACH_KEY_ONCE("13.7", "a keyed table shows each key's latest row, once"),
     CLIENT_MOVES("zones", "a client whose zone is lost reads from another"),
     OVERLOAD_IS_TOLD("overload", "a read that is turned away is told when to come back"),

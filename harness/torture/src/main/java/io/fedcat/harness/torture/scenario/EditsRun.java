@@ -10,6 +10,7 @@ import io.fedcat.harness.torture.workload.JavaClient;
 import io.fedcat.harness.torture.workload.Readers;
 import io.fedcat.harness.torture.workload.Settler;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.harness.torture.workload.rows.ChangeFollower;
 import io.fedcat.harness.torture.workload.rows.ChangeProducer;
 import io.fedcat.harness.torture.workload.rows.IcebergReader;
 import io.fedcat.harness.torture.workload.rows.Role;
@@ -27,7 +28,8 @@ import java.util.Random;
 
 /** An edited and a keyed table in place of the usual load. The worker processes also send the statements, which so die with them. */
 record EditsRun(Stage stage, PrintWriter log) {
-    private record Subject(TableName name, ChangeProducer producer, Scanner scanner, IcebergReader iceberg)
+    private record Subject(
+            TableName name, ChangeProducer producer, Scanner scanner, ChangeFollower follower, IcebergReader iceberg)
             implements AutoCloseable {
         @Override
         public void close() {
@@ -70,6 +72,7 @@ record EditsRun(Stage stage, PrintWriter log) {
                         "prompt scanner of " + subject.name,
                         Duration.ofMillis(300),
                         random -> subject.scanner.scanNow());
+                crew.hire("changes of " + subject.name, Duration.ofMillis(500), random -> subject.follower.run());
                 crew.hire("late scanner of " + subject.name, Duration.ZERO, subject.scanner::scanLate);
                 crew.hire("iceberg scanner of " + subject.name, Duration.ofMillis(500), subject.iceberg::scanNow);
             }
@@ -96,6 +99,7 @@ record EditsRun(Stage stage, PrintWriter log) {
                 subject.name,
                 "one more statement on " + subject.name,
                 table -> table.edits().written() > written);
+        stage.require("the last changes of " + subject.name, subject.follower::run);
         stage.require("a last scan of " + subject.name, subject.scanner::scanNow);
         stage.require("a last scan through a front of " + subject.name, () -> subject.iceberg.scanNow(random));
     }
@@ -109,6 +113,7 @@ record EditsRun(Stage stage, PrintWriter log) {
                 name,
                 new ChangeProducer(stage.recorder(), stores, table),
                 scanner,
+                new ChangeFollower(stage.recorder(), threads.connect(wire.direct()), stores, name),
                 new IcebergReader(wire, scanner, fronts));
     }
 

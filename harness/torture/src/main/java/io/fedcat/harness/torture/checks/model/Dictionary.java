@@ -48,6 +48,12 @@ public final class Dictionary {
         }
     }
 
+    public Map<Long, Sent.Entry> entries() {
+        Map<Long, Sent.Entry> entries = new HashMap<>();
+        rows.forEach((id, row) -> entries.put(id, new Sent.Entry(id, row.seq, row.amount)));
+        return entries;
+    }
+
     /** What a scan must find. */
     public Map<Integer, Tally> tallies() {
         Map<Integer, Tally.Counter> counters = new HashMap<>();
