@@ -1,6 +1,5 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.model.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,7 +29,7 @@ final class PythonChecker implements AutoCloseable {
     List<String> differences(TableModel model, OptionalLong version) {
         String name = version.isPresent() ? table + "-at-" + version.getAsLong() : table;
         List<String> differences = new ArrayList<>(differencesIn(Dialect.PYICEBERG, name, model));
-        differences.addAll(differencesIn(Dialect.POLARS, name, withoutWidenedDecimals(model)));
+        differences.addAll(differencesIn(Dialect.POLARS, name, model));
         return differences;
     }
 
@@ -44,9 +43,9 @@ final class PythonChecker implements AutoCloseable {
         Stream<Query.Select> filtered = Stream.generate(new QueryGenerator(random, samples, model, false)::nextScan)
                 .filter(scan -> !uses(scan.where().tree(), "CONTAINS"))
                 .limit(scans)
-                .filter(scan -> reader != Dialect.POLARS || !hasNaN(scan.where().tree()))
+                .filter(scan -> !hasNaN(scan.where().tree()))
                 .filter(scan ->
-                        reader != Dialect.PYICEBERG || !isNegated(scan.where().tree()));
+                        reader != Dialect.PYICEBERG || !mayBeNotIn(scan.where().tree()));
         Stream.concat(Stream.of(new Query.Select(model.names(), Condition.ALWAYS)), filtered)
                 .forEach(scan ->
                         differences.addAll(checker.check(reader, scan, model, () -> readers.scan(reader, name, scan))));
@@ -65,12 +64,12 @@ final class PythonChecker implements AutoCloseable {
         return differences;
     }
 
-    /** PyIceberg lets a null pass such a condition if the row's file lacks the column. */
-    private static boolean isNegated(Condition.Tree condition) {
-        return uses(condition, "NOT") || uses(condition, "<>");
+    /** PyIceberg lets a null pass NOT IN, in any Iceberg table. */
+    private static boolean mayBeNotIn(Condition.Tree condition) {
+        return uses(condition, "NOT") && uses(condition, "IN");
     }
 
-    /** Polars fails on such a constant, in any Iceberg table. */
+    /** PyIceberg has no such constant, and Polars hands its filters to PyIceberg. */
     private static boolean hasNaN(Condition.Tree condition) {
         return condition.constants().contains("NaN")
                 || condition.parts().stream().anyMatch(PythonChecker::hasNaN);
@@ -79,13 +78,6 @@ final class PythonChecker implements AutoCloseable {
     private static boolean uses(Condition.Tree condition, String operator) {
         return condition.operator().equals(operator)
                 || condition.parts().stream().anyMatch(part -> uses(part, operator));
-    }
-
-    /** Polars fails on these until the folder has rewritten their files, which the other readers are to see as they are. */
-    private static TableModel withoutWidenedDecimals(TableModel model) {
-        return model.type("cost").equals(ColumnType.decimal(9, 2))
-                ? model
-                : model.drop("cost").drop("price");
     }
 
     /** PyIceberg cannot tell a null list of structs from an empty one. */

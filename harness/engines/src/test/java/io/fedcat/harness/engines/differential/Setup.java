@@ -64,6 +64,11 @@ enum Setup {
         return this == LOCAL || this == JSON_ON_S3 || this == BEHIND_THE_FRONT;
     }
 
+    /** Otherwise the owner's deletes are there when its table is attached. */
+    boolean followsHistory() {
+        return attachesHistory() && this != LOCAL;
+    }
+
     boolean usesS3() {
         return this == JSON_ON_S3 || isReadThroughFront();
     }

@@ -105,7 +105,7 @@ final class TestedTable implements AutoCloseable {
                         schemaOfHistory(setup),
                         setup != Setup.BEHIND_THE_FRONT))
                 : Optional.empty();
-        owner.ifPresent(history -> attachHistory(history, setup == Setup.BEHIND_THE_FRONT));
+        owner.ifPresent(history -> attachHistory(history, setup));
     }
 
     TableModel model() {
@@ -342,7 +342,8 @@ final class TestedTable implements AutoCloseable {
                 .toList();
     }
 
-    private void attachHistory(IcebergOwner history, boolean forFront) {
+    private void attachHistory(IcebergOwner history, Setup setup) {
+        boolean forFront = setup == Setup.BEHIND_THE_FRONT;
         List<String> absent = forFront ? NOT_FOR_STOCK_ENGINES : List.of();
         absent.forEach(history::dropColumn);
         for (int file = 0; file < LANES; file++) {
@@ -353,12 +354,17 @@ final class TestedTable implements AutoCloseable {
                     .toList();
             model = model.insert(rows);
             history.append(rows);
-            if (file == 0) {
-                attach(history, absent);
+            if (file == 0 && setup.followsHistory()) {
+                deployment.standIns().setCurrentMetadata(name, history.currentMetadata());
+                attach(absent, name, "--rest=" + deployment.standIns().url(), "--follow");
             }
         }
         history.deleteTwoRows().forEach(id -> model = model.delete(id));
-        follow(history);
+        if (setup.followsHistory()) {
+            follow(history);
+        } else {
+            attach(absent, history.tagForAttaching());
+        }
     }
 
     /** Runs a pool until it has found the owner's latest commit. */
@@ -373,15 +379,9 @@ final class TestedTable implements AutoCloseable {
                 name);
     }
 
-    private void attach(IcebergOwner history, List<String> absent) {
-        deployment.standIns().setCurrentMetadata(name, history.currentMetadata());
-        List<String> arguments = new ArrayList<>(List.of(
-                "table",
-                "attach-iceberg",
-                name,
-                name,
-                "--rest=" + deployment.standIns().url(),
-                "--follow"));
+    private void attach(List<String> absent, String... how) {
+        List<String> arguments = new ArrayList<>(List.of("table", "attach-iceberg", name));
+        arguments.addAll(List.of(how));
         absent.forEach(column -> arguments.add("--absent=" + column));
         fedcat.run(arguments.toArray(String[]::new));
     }
