@@ -11,6 +11,8 @@ Bug N172. Found by an independent test of the operator's tools.
 **Fix.** The salvage moves such a lane's rows to the files, with [what the log has](a-salvage-left-nulls-that-the-log-could-fill.md) of that column, and says so.
 The lane's own salvage then sets their versions aside before it forgets the field, so an older cut still fails.
 
-**Test.** `ChangedStoresSalvageIT.aColumnThatWasCollectedFromTheBackupsRowsStopsNoSalvageAndKeepsItsOtherValues`, and the finder's script.
+**Test.** `ChangedStoresSalvageIT.aColumnThatWasCollectedFromTheBackupsRowsMustBeDroppedAgain`, and the finder's script.
 
 **Cost.** Those rows can no longer be corrected. A table with no file store must still get its row store back, or drop the column.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

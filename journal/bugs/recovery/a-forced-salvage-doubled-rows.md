@@ -13,7 +13,9 @@ A like salvage brought back rows that had been discarded. And a table that had b
 
 The last check of the promises found the same doubling if a new log was attached under the later source's name (N250), which the fix of N245 had brought in. The same rule now holds there.
 
-**Test.** `RestoredLogsIT.rowsOfALaterRowStoreThatWereSentAgainForceNoSalvage`, and the finders' scripts.
+**Test.** `RestoredLogsIT.rowsOfALaterRowStoreThatWereSentAgainAreNotMissing`, and the finders' scripts.
 
 **Cost.** The rows of a source that came after the backup come back only if the operator runs the salvage before the first write, as before N240's fix. Rows that were sent again then show twice, since nothing tells them from the first copies.
 By the code, a table whose detached log was salvaged may still be asked for a needless salvage after a later restore, if those rows were compacted.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

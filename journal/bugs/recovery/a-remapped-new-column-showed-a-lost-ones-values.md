@@ -16,3 +16,5 @@ The operator drops the column, or vouches for it with `--ignore-other-stores`.
 **Test.** In `ChangedStoresSalvageIT`, `aNewColumnThatWasRemappedShowsNoValueOfALostOne` and `aSalvageStopsAtAColumnWhoseAgeNoFieldTells`. Both cases were also run on the real programs.
 
 **Cost.** Such a stop may be needless, as when every source of the backup has been detached. Where no collector has noted a lost column, a remap no longer brings its values back from a row or file store. They stay in the kept files and rows.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

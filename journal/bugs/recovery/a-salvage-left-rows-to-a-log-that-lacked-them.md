@@ -11,6 +11,8 @@ Bug N165. Found by an independent test of the operator's tools.
 **Fix.** It asks, and stops with an error if the log ends sooner. The error names two ways on: to relocate the log, or to detach it, after which the rows come back from the files. Both gave all 20 rows.
 The rows cannot simply be added beside such a log, which would give their positions to other records.
 
-**Test.** `OldBackupIT.aSalvageStopsAtMovedRowsThatItsLogDoesNotReach`, and the finder's script.
+**Test.** `OldBackupIT.movedRowsThatTheLogDoesNotReachComeBackOnce`, and the finder's script.
 
 **Cost.** One more step for the operator in that case. A log that went back and has since grown past those positions is [caught by another check](a-salvage-left-rows-to-a-log-that-had-grown-again.md).
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

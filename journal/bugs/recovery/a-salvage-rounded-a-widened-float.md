@@ -10,6 +10,8 @@ Bug N171. Suspected by an independent test of restores, and then shown by a test
 
 **Fix.** It reads a row store's floats as doubles first. If one has more digits, it changes nothing and says to widen the column.
 
-**Test.** `ChangedStoresSalvageIT.aSalvageRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup`.
+**Test.** `ChangedStoresSalvageIT.anExportRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup`.
 
 **Cost.** It reads the lanes of a table with a float column once more. A log's numbers are text, so a restored table reads them by its own type, with or without a salvage.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

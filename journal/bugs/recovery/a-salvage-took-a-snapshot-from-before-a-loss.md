@@ -10,6 +10,8 @@ Bug N175. Found by an independent test of the operator's tools.
 
 **Fix.** It looks first among the snapshots since the last salvage before the backup. It also reads the fullest of each later run of smaller snapshots, and those of each catalog apart.
 
-**Test.** `ChangedStoresSalvageIT.rowsThatWereGivenUpBeforeTheBackupStayOut` and `rowsComeBackThatMovedAfterALossThoughAnEarlierSnapshotIsFuller`, and the finder's two scripts.
+**Test.** `ChangedStoresSalvageIT.rowsThatWereGivenUpBeforeTheBackupStayOutUntilTheyAreIngested` and `rowsComeBackThatMovedAfterALossThoughAnEarlierSnapshotIsFuller`, and the finder's two scripts.
 
 **Cost.** It lists the store a few more times. A discard removes the mark of the earlier salvage, so rows that were given up can come back until the collector has freed their snapshot.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

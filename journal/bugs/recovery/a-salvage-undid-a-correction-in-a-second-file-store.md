@@ -10,6 +10,8 @@ Bug N56, a gap in the fix of N35. Found by an independent review, and then shown
 
 **Fix.** They go to the last.
 
-**Test.** `OldBackupIT.aCorrectedRowInTheSecondFileStoreWinsOverTheLogsRecord`.
+**Test.** `OldBackupIT.aCorrectionThatIsOnlyInTheSecondFileStoreIsExported`.
 
 **Cost.** None.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

@@ -10,6 +10,8 @@ Bug N166. Found by an independent test of the operator's tools.
 
 **Fix.** It also looks at the lanes that a log has gained, as the check of a backup does.
 
-**Test.** `OldBackupIT.noWriteComesBeforeTheSalvageOfALaneThatTheLogGainedAfterTheBackup`, and the finder's script.
+**Test.** `OldBackupIT.aRowOfALaneThatTheLogGainedAfterTheBackupComesBackThoughAWriteCameFirst`, and the finder's script.
 
 **Cost.** Two more questions to each log, until a restored table's first write.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

@@ -12,6 +12,8 @@ although one snapshot had all its values. If the row store still had later rows 
 **Fix.** The columns that a snapshot lacks are filled from the other snapshots, by each row's origin. A row store's later rows are read without the columns that it has freed,
 with the same remark as for files.
 
-**Test.** `OldBackupIT.twoLostCatalogsThatEachDroppedAColumnMakeUpForEachOther`.
+**Test.** `OldBackupIT.theValuesOfTwoLostCatalogsThatEachDroppedAColumnAreAllExported`.
 
 **Cost.** Only in such a salvage: the other snapshots' columns are read at least once more, and a sixteenth of the heap holds a batch of rows. Not measured.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

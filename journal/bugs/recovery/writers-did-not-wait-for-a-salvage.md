@@ -15,7 +15,7 @@ Bugs N244, N245 and N246, which the fixes of [a detached log](a-salvage-brought-
 **Fix.** Writers also wait for a row that moved from a position which its log does not reach, or from the name of a log that was attached since the restore.
 The salvage that they ask for then says to relocate or detach that log.
 
-**Test.** `RestoredLogsIT.noWriteComesFirstAtALogsFormerLocation` and `noWriteComesFirstThoughAnotherLogHasTheLostOnesName`, which fail without the fix, and the scripts that first showed the two bugs.
+**Test.** `RestoredLogsIT.aWriteAtALogsFormerLocationStrandsNoRow` and `rowsOfADetachedLogComeBackThoughAnotherHasItsNameAndPositions`, which fail without the fix, and the scripts that first showed the two bugs.
 
 **Cost.** Until a restored table's first write to a row or file store, each writer, and each ingest into its log, reads the origins of the rows that moved after the backup. That is now so for every restored table. Not measured.
 An ingest into a log therefore looks once for each definition of the table, and no longer for each batch.
@@ -23,3 +23,5 @@ Writers may also wait for a needless salvage if the same log was detached and at
 
 **What is left.** `backup check` still passes at a log's former location. Writers do not wait there if the later records have reached neither a snapshot nor a row store, and so are still in the new directory,
 or if producers have filled the former copy up to the same positions. [Operating](../../../docs/operating.md) still says to repeat relocations first. N246 is open: no fix or test was tried.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).

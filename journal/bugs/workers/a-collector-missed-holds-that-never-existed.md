@@ -13,3 +13,5 @@ Bug N242. Found by an independent test of the operator's tools.
 **Test.** `RestoredLogsIT.aLogThatWasNeverPublishedGetsNoNote`, and the finder's script on Kafka.
 
 **Cost.** None.
+
+**Since b0b4d68a** an export does this work of the salvage, and [the tests have changed with it](../../runs/tests-that-the-export-replaced.md).
