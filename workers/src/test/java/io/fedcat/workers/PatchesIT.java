@@ -3,26 +3,37 @@ package io.fedcat.workers;
 import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.splits.Wire;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.CoverExtension;
+import io.fedcat.stores.cache.FalseIndex;
 import io.fedcat.stores.cache.Sieve;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.purge.Purge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -35,6 +46,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Scattered corrections of a large cached file cost a patch, and no copy of that file. */
@@ -71,6 +85,103 @@ class PatchesIT extends OnOneTable {
             assertThat(renderer.cache(last).render(last).files()).isZero();
             assertThat(asBatches(reader, last, reader.cache(last).available(last)))
                     .isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriterReadsNoCorrectedRangeFromTheStore(boolean onlyNewRows) {
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .inMemory()
+                .retention(Duration.ofSeconds(1))
+                .start()) {
+            shipments.close();
+            shipments = new Shipments(cluster, dir.resolve("stores"));
+            ingest(LARGE);
+            living.removeIf(id -> onlyNewRows);
+            assertWritersReadNothingThroughCorrections();
+        }
+    }
+
+    private void assertWritersReadNothingThroughCorrections() {
+        for (int batch = 0; batch < 9; batch++) {
+            ingest(300);
+            correct(20, Segmenting.WHEN_BUSY);
+            assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+            render();
+            assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+        }
+        collectEarlierRevisions();
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+
+        cache().deleteHeads(cache().listHeads());
+        assertThat(render().decoded()).isZero();
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+
+        shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string")));
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+    }
+
+    @Test
+    void aRendererReplacesTheFilesOfAFrontForWriters() {
+        shipments.ingest(ROWS, 10);
+        shipments.stores().cache(shipments.table()).render(shipments.table());
+        assertThat(positionsThatAWriterReadsFromTheStore()).isEqualTo(10);
+
+        render();
+
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+        assertThat(render().files()).isZero();
+    }
+
+    /** The index lists the file of a correction that is outdated, or was never committed, in place of the true one. An old row gets a patch, and a new one a replacement. */
+    @ParameterizedTest
+    @CsvSource({"7, true", "7, false", LARGE + ", true", LARGE + ", false"})
+    void aFalseIndexGivesAWriterNoCorrectionThatTheCutLacks(long id, boolean abandoned) {
+        ingest(LARGE);
+        ingest(300);
+        render();
+        for (int round = 0; round < 2; round++) {
+            Set<String> before = cache().listFiles().keySet();
+            Steps dying = new Steps().once(Step.STAGED, staged -> {
+                throw new IllegalStateException("died before the commit");
+            });
+            if (abandoned) {
+                assertThatThrownBy(() -> setStatus(id, "false", dying)).hasMessageContaining("died");
+            } else {
+                setStatus(id, "false", new Steps());
+            }
+            Map.Entry<String, Long> wrong = cache().listFiles().entrySet().stream()
+                    .filter(file -> !before.contains(file.getKey()))
+                    .findAny()
+                    .orElseThrow();
+            Set<String> between = cache().listFiles().keySet();
+            setStatus(id, "true " + round, new Steps());
+            Table table = shipments.table();
+            Cover honest = shipments.stores().cache(table).available(table);
+            FalseIndex.raise(
+                    cache(),
+                    table,
+                    new Cover(
+                            honest.pieces().stream()
+                                    .map(piece -> between.contains(piece.file().name())
+                                            ? piece
+                                            : new Cover.Piece(
+                                                    ROWS,
+                                                    new CachedFile(
+                                                            cache().pathOf(wrong.getKey()),
+                                                            piece.file().rows(),
+                                                            wrong.getValue(),
+                                                            Map.of()),
+                                                    piece.ranges(),
+                                                    true,
+                                                    piece.sieve()))
+                                    .toList(),
+                            List.of()));
+
+            assertThat(positionsThatAWriterReadsFromTheStore()).isPositive();
+            FalseIndex.raise(cache(), table, honest);
         }
     }
 
@@ -157,11 +268,48 @@ class PatchesIT extends OnOneTable {
                     assertThat(asBatches(reader, cut, reader.cache(cut).available(cut)))
                             .as("step %s", step)
                             .isEqualTo(inStore(cut));
+                    Cover signed = reader.cache(cut).signed().available(cut, any -> true);
+                    assertThat(asBatches(reader, cut, signed))
+                            .as("step %s", step)
+                            .isEqualTo(inStore(cut));
                 }
                 earlier = table;
             }
         }
         assertThat(met).containsExactlyInAnyOrder(Sieve.Kind.values());
+    }
+
+    private void setStatus(long id, String status, Steps steps) {
+        new Corrector(shipments.context("corrector", steps), ROWS).apply(List.of(Shipments.setStatus(id, status)));
+    }
+
+    private TableCache.Progress render() {
+        try (Stores renderer = new Stores()) {
+            return renderer.cache(shipments.table()).render(shipments.table(), () -> FormatLevel.NEWEST);
+        }
+    }
+
+    private void collectEarlierRevisions() {
+        Table before = shipments.table();
+        ingest(300);
+        render();
+        eventually(() -> {
+            shipments.collect();
+            return catchThrowable(() -> inStore(before)) != null;
+        });
+    }
+
+    /** It also checks the rows that the writer gets. */
+    private long positionsThatAWriterReadsFromTheStore() {
+        Table table = shipments.table();
+        try (Stores writer = new Stores()) {
+            Cover cover = writer.cache(table).signed().available(table, any -> true);
+            assertThat(asBatches(writer, table, cover)).isEqualTo(inStore(table));
+            if (cover.gaps().isEmpty()) {
+                assertThat(asAnEngine(writer, table, cover)).isEqualTo(inStore(table));
+            }
+            return cover.gaps().stream().mapToLong(gap -> gap.range().length()).sum();
+        }
     }
 
     private void ingest(int rows) {

@@ -4,7 +4,10 @@ import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
@@ -183,7 +186,7 @@ class VouchersIT extends OnOneTable {
     }
 
     @Test
-    void aRendererSignsNothingThatItHasFromAnUnsignedFile() {
+    void aRendererTakesNothingFromAnUnsignedFile() {
         write(LOG, 300);
         // Later heads would list the true segment again.
         cache().deleteFiles(cache().listFiles().keySet());
@@ -191,18 +194,29 @@ class VouchersIT extends OnOneTable {
         IntStream.range(0, 7).forEach(round -> write(LOG, 300));
         inANewProcess(context -> new Renderer(context, Duration.ZERO).drain());
         assertThat(cover().files()).hasSize(1);
-
-        assertPassedOver(LOG);
+        assertThat(handOff(LOG)).containsExactly("2400 rows from the cache to 'files'");
     }
 
     @Test
     void aChangeThatKeepsTheChecksumIsNoticed() throws IOException {
         write(LOG, 40_000);
+        TableScan scan = TableScan.of(shipments.table());
+        Stores stores = shipments.stores();
+        Split planned = scan.laneSplitsThroughCache(
+                        stores, stores.cache(scan.table()).signed().available(scan.table(), any -> true))
+                .get(0);
+        Split.OfFile forEngines = scan.fileToMask(planned).orElseThrow();
+        scan.check(stores, forEngines);
         Path file = Path.of(cover().files().get(0).path());
         byte[] bytes = Files.readAllBytes(file);
         byte[] polynomialOfCrc32c = HexFormat.of().parseHex("f176ec0501");
         IntStream.range(0, polynomialOfCrc32c.length).forEach(i -> bytes[100 + i] ^= polynomialOfCrc32c[i]);
         Files.write(file, bytes);
+
+        assertThatThrownBy(() -> scan.check(stores, forEngines)).hasMessageContaining("damaged");
+        assertThatThrownBy(() -> scan.read(stores, forEngines).toList()).hasMessageContaining("damaged");
+        assertThatThrownBy(() -> scan.copy(stores, forEngines, dir.resolve(file.getFileName())))
+                .hasMessageContaining("damaged");
 
         assertThat(handOff(LOG)).containsExactly("40000 rows to 'files'");
     }

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path absolute: a plain path on the local disk, or else a URL
  * @param ranges by column id. A column that has none may hold any value.
+ * @param digest of what a worker has signed in a cached file, or else empty. Whatever reads such a file takes any other byte for damage.
  */
-public record DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges) implements ColumnRanges {
+public record DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges, String digest)
+        implements ColumnRanges {
     /** The field ids that keep each row's {@link io.fedcat.stores.row.Origin}. Attached files lack them. */
     public static final int ORIGIN_SOURCE = 2_000_000_001;
 
@@ -69,6 +71,15 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
 
     public DataFile {
         ranges = Map.copyOf(ranges);
+    }
+
+    public DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges) {
+        this(path, rows, bytes, ranges, "");
+    }
+
+    /** What to remember a file's contents by. Whoever may write to the cache can put another file at its path. */
+    public String key() {
+        return digest.isEmpty() ? path : path + "#" + digest;
     }
 
     /** Whether its rows were arranged so when it was written. */

@@ -148,10 +148,10 @@ public interface RowStore extends LaneStore {
     List<Long> differences(LaneRange range, long otherRevision);
 
     /**
-     * For each revision that wrote what a range shows, rows or deletions, the stretch from its first such position to its last. Unlike
+     * The positions of a range whose rows, or deletions, were written by a later revision than this one, which need not exist. Unlike
      * {@link #differences} it needs no old revision, and costs as much as counting the rows.
      */
-    List<LaneRange> writesIn(LaneRange range);
+    List<Long> writtenAfter(LaneRange range, long revision);
 
     /**
      * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows

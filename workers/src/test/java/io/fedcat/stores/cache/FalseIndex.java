@@ -2,6 +2,7 @@ package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,23 @@ public final class FalseIndex {
                         .toList(),
                 Index.NONE,
                 () -> false);
+    }
+
+    /** Lists the files of another cut's cover as if nothing had been corrected since. */
+    public static void raise(CacheDirectory cache, Table table, Cover cover) {
+        cache.deleteHeads(cache.listHeads());
+        cache.listIndexes().forEach(cache::deleteIndex);
+        List<Chunk> chunks = cover.pieces().stream()
+                .map(piece -> {
+                    Source source = table.source(piece.source());
+                    return new Chunk(
+                            piece.file(),
+                            ChunkSchema.of(table, source, TableCache.requireHome(table)),
+                            LaneRanges.shownBy(source).take(piece.ranges()),
+                            piece.sieve());
+                })
+                .toList();
+        Index.write(cache, table.changedAt(), chunks, Index.NONE, () -> false);
     }
 
     /** Writes the newest index again, as a writer does that keeps no omissions. */

@@ -42,7 +42,8 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                 .limit(max)
                 .forEach(split -> scan.maskIfKnown(stores, split)
                         .flatMap(mask -> scan.fileToMask(split)
-                                .flatMap(file -> LocalFile.copied(scan, file, VARIANT, atEnd))
+                                .flatMap(file -> LocalFile.copied(
+                                        scan, file, VARIANT + file.file().digest(), atEnd))
                                 .map(file -> file.without(mask)))
                         .ifPresent(file -> files.put(split, file)));
         if (files.isEmpty()) {
@@ -73,7 +74,7 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
 
     static boolean hasCopy(Table table, CachedFile file) {
         return LocalCopyCache.ifInUse()
-                .filter(copies -> copies.hasFilled(table.id(), VARIANT, file.bytes(), file.path()))
+                .filter(copies -> copies.hasFilled(table.id(), VARIANT + file.digest(), file.bytes(), file.path()))
                 .isPresent();
     }
 

@@ -163,7 +163,7 @@ record LiveCopies(Stores stores, TableScan scan) {
     private Key keyOf(LocalFile file) {
         return new Key(
                 stores.files(scan.table(), sourceOf(file)),
-                file.split().file().path(),
+                file.split().file().key(),
                 scan.table().schema().id(),
                 Set.copyOf(scan.columns()));
     }

@@ -179,10 +179,10 @@ final class LocalCopyCache {
         return copy != null && !copy.sealed.isEmpty();
     }
 
-    /** Deletes the copies of those files of a table that it has not had for a moment. */
+    /** Deletes the copies of those files of a table that it has not had for a moment, in the variants that begin so. */
     synchronized void forget(long table, String variant, Predicate<String> isReplaced) {
         Predicate<Copy> isOfTable =
-                copy -> copy.key.table() == table && copy.key.variant().equals(variant);
+                copy -> copy.key.table() == table && copy.key.variant().startsWith(variant);
         long now = System.nanoTime();
         copies.values().stream()
                 .filter(copy -> isOfTable.test(copy) && !isReplaced.test(copy.key.path()))

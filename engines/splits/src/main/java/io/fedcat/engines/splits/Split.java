@@ -51,10 +51,8 @@ public sealed interface Split {
      * read from the store.
      *
      * @param whole whether the file has no other rows, but for those that the sieve hides
-     * @param signed whether only what a worker has signed in it may be read
      */
-    record OfCache(String source, DataFile file, List<LaneRange> ranges, boolean whole, Sieve sieve, boolean signed)
-            implements Split {
+    record OfCache(String source, DataFile file, List<LaneRange> ranges, boolean whole, Sieve sieve) implements Split {
         public OfCache {
             ranges = List.copyOf(ranges);
         }

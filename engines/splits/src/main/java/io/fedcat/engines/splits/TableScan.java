@@ -21,6 +21,7 @@ import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.OriginRuns;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.OriginColumns;
 import io.fedcat.stores.row.Projection;
@@ -142,8 +143,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             for (Cover.Piece piece : cover.pieces()) {
                 DataFile file = cache.describe(piece.file(), filtered);
                 if (file.rows() > 0 && filter.mayMatch(file)) {
-                    splits.add(new Split.OfCache(
-                            piece.source(), file, piece.ranges(), piece.whole(), piece.sieve(), piece.signed()));
+                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole(), piece.sieve()));
                 }
             }
         }
@@ -169,9 +169,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
      */
     public Optional<Split.OfFile> fileToMask(Split split) {
         if (split instanceof Split.OfCache cached) {
-            return cached.signed()
-                    ? Optional.empty()
-                    : Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
+            return Optional.of(new Split.OfFile(cacheHome().name(), cached.file()));
         }
         return split instanceof Split.OfFile file ? Optional.of(file) : Optional.empty();
     }
@@ -343,11 +341,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     private BatchReader openCached(Stores stores, Split.OfCache split) {
         Projection wanted = Projection.of(table, cacheHome(), columns);
-        BatchReader rows = split.signed()
-                ? stores.cache(table)
-                        .signed()
-                        .read(table, table.source(split.source()), split.file(), split.ranges(), wanted)
-                : stores.files(table, cacheHome()).cache().read(split.file(), split.ranges(), split.sieve(), wanted);
+        if (split.file().rows() > Batch.MAX_ROWS) {
+            // Damage beyond the first batch could not be read around.
+            stores.files(table, cacheHome()).check(split.file(), wanted);
+        }
+        BatchReader rows =
+                stores.files(table, cacheHome()).cache().read(split.file(), split.ranges(), split.sieve(), wanted);
         return rows.ahead(1, any -> {});
     }
 

@@ -60,7 +60,7 @@ public final class Wire {
             write(out.number(SplitKind.CACHE.ordinal()), cached.file());
             out.list(cached.ranges(), Wire::write).flag(cached.whole());
             cached.sieve().write(out);
-            out.flag(cached.signed());
+
         } else if (split instanceof Split.OfLanes lanes) {
             out.number(SplitKind.LANES.ordinal()).list(lanes.ranges(), Wire::write);
         } else {
@@ -74,15 +74,14 @@ public final class Wire {
         String source = in.text();
         return switch (in.oneOf(List.of(SplitKind.values()))) {
             case FILE -> new Split.OfFile(source, readFile(in));
-            case CACHE ->
-                new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag(), Sieve.read(in), in.flag());
+            case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag(), Sieve.read(in));
             case LANES -> new Split.OfLanes(source, in.list(Wire::readRange));
             case LANE -> new Split.OfLane(source, readRange(in));
         };
     }
 
     private static void write(ByteWriter out, DataFile file) {
-        out.text(file.path()).number(file.rows()).number(file.bytes());
+        out.text(file.path()).number(file.rows()).number(file.bytes()).text(file.digest());
         for (Column origin : OriginColumns.ALL) {
             DataFile.Range range = file.rangeOf(origin.id());
             out.flag(range != null);
@@ -96,6 +95,7 @@ public final class Wire {
         String path = in.text();
         long rows = in.number();
         long bytes = in.number();
+        String digest = in.text();
         Map<Integer, DataFile.Range> ranges = new HashMap<>();
         for (Column origin : OriginColumns.ALL) {
             if (in.flag()) {
@@ -104,7 +104,7 @@ public final class Wire {
                         new DataFile.Range(Values.fit(in.text(), origin.type()), Values.fit(in.text(), origin.type())));
             }
         }
-        return new DataFile(path, rows, bytes, ranges);
+        return new DataFile(path, rows, bytes, ranges, digest);
     }
 
     private static void write(ByteWriter out, LaneRange range) {

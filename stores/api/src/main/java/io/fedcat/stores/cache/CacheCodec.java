@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,7 +100,9 @@ final class CacheCodec {
 
     static void writeSchema(ByteWriter out, ChunkSchema schema) {
         out.text(schema.source()).text(schema.store()).number(schema.schemaId());
-        out.list(schema.columns().entrySet(), (same, column) -> writeColumn(same, column.getKey(), column.getValue()));
+        out.list(
+                new TreeMap<>(schema.columns()).entrySet(),
+                (same, column) -> writeColumn(same, column.getKey(), column.getValue()));
     }
 
     static void writeColumn(ByteWriter out, int id, ChunkSchema.Mapped column) {

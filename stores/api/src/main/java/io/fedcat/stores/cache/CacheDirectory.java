@@ -1,7 +1,6 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * The place beside a file store in which a table's cached files and their indexes are kept. Every file has a new name that
@@ -43,15 +42,18 @@ public interface CacheDirectory {
      *
      * @throws DamagedCacheException if one of them is gone or damaged
      */
-    CachedFile merge(long version, Projection columns, List<CachedFile> files);
+    CachedFile merge(long version, Projection columns, List<Selection> files);
 
     /**
-     * The same directory, in which each new file gets a {@link Voucher}, if all the files that it is copied from have one, and this
-     * process may write to the store outside the cache. Fresh rows must be exactly those of their ranges.
-     *
-     * @param schema see {@link Voucher#schema}
+     * The same directory, for writing one file with this voucher and the file's omissions. It is signed if this process may write to the
+     * store outside the cache. A file to copy from counts as damaged unless its own voucher bears out what is taken from it.
      */
-    CacheDirectory vouching(String schema, SourceKind kind);
+    CacheDirectory vouching(Voucher voucher, BiPredicate<Voucher, Selection> bearsOut);
+
+    /** As the other {@code vouching}, for a file that copies none. */
+    default CacheDirectory vouching(Voucher voucher) {
+        return vouching(voucher, (other, selection) -> false);
+    }
 
     /** Checks these columns of a file, and then streams its rows within the ranges that pass the sieve, each with its position in its lane. */
     BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns);
@@ -62,14 +64,10 @@ public interface CacheDirectory {
     /** It is empty unless a worker has signed the file. */
     Optional<Signed> signed(DataFile file, Projection allColumns);
 
-    /**
-     * Streams a file's rows within the ranges, and uses no byte that a worker has not signed.
-     *
-     * @throws io.fedcat.stores.error.StoreException at once, unless its voucher passes the test
-     */
-    BatchReader readSigned(DataFile file, List<LaneRange> ranges, Projection columns, Predicate<Voucher> test);
+    /** Whether its name says that it was written with a voucher. */
+    boolean isNamedAsSigned(CachedFile file);
 
-    /** Whether its name says that its rows are in the order of their lanes and positions. */
+    /** Whether its name says that its rows are in the order of their lanes and positions. No name is signed, so that of a file with a digest says nothing. */
     boolean isSorted(DataFile file);
 
     /** For every row of a file, its lane and its position, as two columns. */

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param rows the exact count, which may be 0
  * @param bytes the exact length
  * @param metrics by field id. A field that has no entry may hold any value.
+ * @param digest see {@link DataFile#digest}
  */
-public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics, Omissions omissions) {
+public record CachedFile(
+        String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics, Omissions omissions, String digest) {
     /** The bounds are in Iceberg's binary form for single values, and are null if they are unknown. */
     public record FieldMetrics(
             long nulls,
@@ -27,16 +29,20 @@ public record CachedFile(String path, long rows, long bytes, Map<Integer, FieldM
 
     /** A file that omits no record. */
     public CachedFile(String path, long rows, long bytes, Map<Integer, FieldMetrics> metrics) {
-        this(path, rows, bytes, metrics, Omissions.NONE);
+        this(path, rows, bytes, metrics, Omissions.NONE, "");
     }
 
     public CachedFile omitting(Omissions records) {
-        return new CachedFile(path, rows, bytes, metrics, records);
+        return new CachedFile(path, rows, bytes, metrics, records, digest);
+    }
+
+    public CachedFile withDigest(String signed) {
+        return new CachedFile(path, rows, bytes, metrics, omissions, signed);
     }
 
     /** As a file store would list it, without the ranges of its columns. */
     public DataFile listed() {
-        return new DataFile(path, rows, bytes, Map.of());
+        return new DataFile(path, rows, bytes, Map.of(), digest);
     }
 
     /** The last part of the path, which no other file has ever had. */

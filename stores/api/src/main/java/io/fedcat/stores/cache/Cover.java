@@ -11,20 +11,14 @@ public record Cover(List<Piece> pieces, List<Gap> gaps) {
      * @param source the name of the log or row store
      * @param ranges with the cut's revisions, so that the store can be read instead
      * @param whole whether any reader of Parquet may read all of the file, less the {@link HiddenRows} of its sieve
-     * @param signed whether it must be read through {@link SignedFiles#read}
      */
-    public record Piece(
-            String source, CachedFile file, List<LaneRange> ranges, boolean whole, Sieve sieve, boolean signed) {
+    public record Piece(String source, CachedFile file, List<LaneRange> ranges, boolean whole, Sieve sieve) {
         public Piece {
             ranges = List.copyOf(ranges);
         }
 
-        Piece(String source, CachedFile file, List<LaneRange> ranges, boolean whole, Sieve sieve) {
-            this(source, file, ranges, whole, sieve, false);
-        }
-
         Piece with(Sieve other) {
-            return new Piece(source, file, ranges, whole, other, signed);
+            return new Piece(source, file, ranges, whole, other);
         }
     }
 

@@ -48,13 +48,13 @@ public final class HiddenRows {
         if (!sieve.hidesRows()) {
             return new RoaringBitmap();
         }
-        Masked last = lastMasks.getIfPresent(file.path());
+        Masked last = lastMasks.getIfPresent(file.key());
         if (last == null || !last.sieve.equals(sieve)) {
             last = new Masked(sieve, rowsAt(sieve.positions(), runsOf(table, file, all)));
             if (sieve.isPatch()) {
                 last.mask.flip(0, file.rows());
             }
-            lastMasks.put(file.path(), last);
+            lastMasks.put(file.key(), last);
         }
         return last.mask.clone();
     }
@@ -81,7 +81,7 @@ public final class HiddenRows {
             }
             return inOrder;
         }
-        List<Run> known = runs.getIfPresent(file.path());
+        List<Run> known = runs.getIfPresent(file.key());
         if (known == null) {
             known = cache.fetch(
                     () -> {
@@ -90,7 +90,7 @@ public final class HiddenRows {
                         }
                     },
                     late -> {});
-            runs.put(file.path(), known);
+            runs.put(file.key(), known);
         }
         return known;
     }

@@ -38,9 +38,12 @@ public final class MovingFile {
 
     /** Whether a file with this voucher has exactly the rows that the cut shows in the ranges. */
     public boolean accepts(Voucher voucher) {
-        return piece.sieve().isAll()
-                && LaneRanges.positions(voucher.ranges()) == LaneRanges.positions(ranges())
-                && voucher.bearsOut(stores, table, source, ranges());
+        CacheDirectory.Selection all = new CacheDirectory.Selection(file(), ranges(), piece.sieve());
+        return voucher.isAllOf(all)
+                && voucher.schema()
+                        .equals(ChunkSchema.of(table, source, TableCache.requireHome(table))
+                                .identity())
+                && new VouchedRows(stores, table, source).bearOut(voucher, all);
     }
 
     public BatchReader readFromStore() {

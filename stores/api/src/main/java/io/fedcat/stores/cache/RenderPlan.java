@@ -2,6 +2,7 @@ package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.error.StoreException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -56,15 +57,30 @@ final class RenderPlan {
                             fresh);
         }
 
-        /** A file that is made only of patches is a patch. */
         Chunk chunkOf(CachedFile file, ChunkSchema schema, Source source) {
-            List<LaneRange> ranges = ranges();
-            if (!ranges.isEmpty()) {
-                return new Chunk(file, schema, ranges);
-            }
-            Positions all =
-                    Positions.union(copied.stream().map(patch -> patch.sieve().positions()));
-            return new Chunk(file, schema, all.hull(source.lanes()::revisionOf), new Sieve(Sieve.Kind.PATCH, all));
+            Sieve sieve = sieve();
+            return new Chunk(file, schema, rangesOf(sieve, source), sieve);
+        }
+
+        Voucher voucher(ChunkSchema schema, Source source) {
+            Sieve sieve = sieve();
+            return source.kind() == SourceKind.LOG
+                    ? Voucher.ofLog(schema, ranges())
+                    : new Voucher(schema, rangesOf(sieve, source), sieve, Voucher.Staged.NONE);
+        }
+
+        /** A file that is made only of patches is a patch. */
+        private Sieve sieve() {
+            return ranges().isEmpty()
+                    ? new Sieve(
+                            Sieve.Kind.PATCH,
+                            Positions.union(
+                                    copied.stream().map(patch -> patch.sieve().positions())))
+                    : Sieve.ALL;
+        }
+
+        private List<LaneRange> rangesOf(Sieve sieve, Source source) {
+            return sieve.isPatch() ? sieve.positions().hull(source.lanes()::revisionOf) : ranges();
         }
 
         List<LaneRange> ranges() {

@@ -86,7 +86,10 @@ final class Rendering {
         Source source = cover.source();
         ChunkSchema schema = ChunkSchema.of(table, source, home);
         CacheDirectory plain = stores.files(table, home).cache();
-        CacheDirectory directory = vouches.getAsBoolean() ? plain.vouching(schema.identity(), source.kind()) : plain;
+        boolean signs = vouches.getAsBoolean();
+        VouchedRows vouched = new VouchedRows(stores, table, source);
+        Function<RenderPlan.Job, CacheDirectory> directories =
+                job -> signs ? plain.vouching(job.voucher(schema, source), vouched::bearOut) : plain;
         Set<String> damaged = ConcurrentHashMap.newKeySet();
         Executor shared = purpose == Purpose.UPKEEP ? MERGERS : WRITERS;
         List<CompletableFuture<Optional<Written>>> started = new ArrayList<>();
@@ -97,7 +100,7 @@ final class Rendering {
             // A pool accounts for its own threads only. So a quiet table's one file is written here, and a busy table's
             // spread.
             Executor writers = jobs.hasNext() ? shared : stores.executor(shared);
-            started.add(CompletableFuture.supplyAsync(() -> write(directory, source, job, damaged), writers)
+            started.add(CompletableFuture.supplyAsync(() -> write(directories, source, job, damaged), writers)
                     .whenComplete((written, failure) -> failed.compareAndSet(false, failure != null)));
         }
         // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
@@ -142,17 +145,18 @@ final class Rendering {
 
     /** Takes the rows of a damaged file from the store instead. Empty if the job had nothing but misfits. */
     private Optional<Written> write(
-            CacheDirectory directory, Source source, RenderPlan.Job planned, Set<String> damaged) {
+            Function<RenderPlan.Job, CacheDirectory> directories,
+            Source source,
+            RenderPlan.Job planned,
+            Set<String> damaged) {
         Projection columns = Projection.all(table, home);
         RenderPlan.Job job = planned;
         int skipped = 0;
         while (!job.copied().isEmpty() || !job.fresh().isEmpty()) {
+            CacheDirectory directory = directories.apply(job);
             try {
                 if (job.takesWholeFiles()) {
-                    List<CachedFile> whole = job.copied().stream()
-                            .map(CacheDirectory.Selection::file)
-                            .toList();
-                    return Optional.of(new Written(job, directory.merge(table.changedAt(), columns, whole)));
+                    return Optional.of(new Written(job, directory.merge(table.changedAt(), columns, job.copied())));
                 }
                 FreshRows fresh = reader(stores, table, source, job.fresh());
                 CachedFile file = purpose == Purpose.RENDERER

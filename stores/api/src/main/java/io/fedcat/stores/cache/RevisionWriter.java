@@ -108,13 +108,34 @@ final class RevisionWriter {
     private Chunk writePatch(Positions corrected) {
         List<LaneRange> ranges =
                 corrected.hull(lane -> 0).stream().map(this::afterCommit).toList();
-        CachedFile file =
-                directory.write(table.changedAt(), columns, List.of(), new FreshRows(ranges, stagedWithin(ranges)));
-        return new Chunk(file, schema, ranges, new Sieve(Sieve.Kind.PATCH, corrected));
+        Sieve sieve = new Sieve(Sieve.Kind.PATCH, corrected);
+        CachedFile file = directory
+                .vouching(new Voucher(schema, corrected.hull(source.lanes()::revisionOf), sieve, staged(corrected)))
+                .write(table.changedAt(), columns, List.of(), new FreshRows(ranges, stagedWithin(ranges)));
+        return new Chunk(file, schema, ranges, sieve);
     }
 
     private Chunk replace(SourceCover.Use use, Positions corrected) {
-        CachedFile file = directory.write(
+        if (hasLevel13()) {
+            Voucher voucher = new Voucher(schema, use.ranges(), Sieve.ALL, staged(corrected.within(use.ranges())));
+            try {
+                return replace(
+                        use,
+                        corrected,
+                        directory.vouching(voucher, new VouchedRows(cache.stores(), table, source)::bearOut));
+            } catch (DamagedCacheException perhapsOnlyUnsigned) {
+                // A front can use an unsigned replacement, until a renderer has written a signed one.
+            }
+        }
+        return replace(use, corrected, directory);
+    }
+
+    private Voucher.Staged staged(Positions corrected) {
+        return new Voucher.Staged(lanes.firstEntry().getValue().revision().number(), corrected);
+    }
+
+    private Chunk replace(SourceCover.Use use, Positions corrected, CacheDirectory files) {
+        CachedFile file = files.write(
                 table.changedAt(),
                 columns,
                 List.of(new CacheDirectory.Selection(use.chunk().file(), use.ranges(), Sieve.withHoles(corrected))),
@@ -123,9 +144,11 @@ final class RevisionWriter {
                 file, schema, use.ranges().stream().map(this::afterCommit).toList());
     }
 
-    /** Only new rows get a voucher. If they are never committed, the store shows later ones in their place, but not so for a correction. */
+    /** If new rows are never committed, the store shows later ones in their place, which outdate them. */
     private Chunk writeAdded(List<LaneRange> ranges) {
-        CacheDirectory files = hasLevel13() ? directory.vouching(schema.identity(), source.kind()) : directory;
+        CacheDirectory files = hasLevel13()
+                ? directory.vouching(new Voucher(schema, ranges, Sieve.ALL, Voucher.Staged.NONE))
+                : directory;
         return new Chunk(
                 files.write(table.changedAt(), columns, List.of(), new FreshRows(ranges, stagedWithin(ranges))),
                 schema,

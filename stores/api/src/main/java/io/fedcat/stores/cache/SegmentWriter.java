@@ -72,7 +72,7 @@ public final class SegmentWriter {
         ChunkSchema schema = ChunkSchema.of(table, log, home);
         Projection columns = Projection.all(table, home);
         vouches = vouches || level.get().has(FormatLevel.LEVEL_13);
-        CacheDirectory files = vouches ? directory.vouching(schema.identity(), log.kind()) : directory;
+
         List<List<DecodedRange>> divided = inSegments(decoded, columns.size());
         AtomicInteger unencoded = new AtomicInteger(divided.size() + 1);
         Runnable countDown = () -> {
@@ -82,10 +82,14 @@ public final class SegmentWriter {
         };
         List<CompletableFuture<Chunk>> segments = divided.stream()
                 .map(rows -> CompletableFuture.supplyAsync(
-                        () -> new Chunk(
-                                files.writeSegment(table.changedAt(), columns, rows, countDown),
-                                schema,
-                                rows.stream().map(DecodedRange::range).toList()),
+                        () -> {
+                            List<LaneRange> ranges =
+                                    rows.stream().map(DecodedRange::range).toList();
+                            CacheDirectory files =
+                                    vouches ? directory.vouching(Voucher.ofLog(schema, ranges)) : directory;
+                            return new Chunk(
+                                    files.writeSegment(table.changedAt(), columns, rows, countDown), schema, ranges);
+                        },
                         threads))
                 .toList();
         countDown.run();

@@ -6,33 +6,47 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table's cache for those who store, kill or keep rows by what they read. Whoever may write to the cache can forge its indexes and
- * files, so they take only what a worker has signed, bounds included. It is safe for any number of threads.
+ * files. So an index only says which files to look at, and all else comes from what a worker has signed in them, bounds included. Each
+ * file that it gives has its {@linkplain CachedFile#digest digest}. It is safe for any number of threads.
  */
 public final class SignedFiles {
-    private static final int MOST_REMEMBERED = 4096;
+    private static final Executor READERS = new SharedThreads("cache-voucher-reader", 16);
+
+    /** @param signed empty for a file that no worker has signed */
+    private record Opened(Optional<CacheDirectory.Signed> signed, Map<LaneRange, VouchedRows.Outdated> outdated) {
+        int heapBytes() {
+            return 500
+                    + signed.map(found -> found.voucher().heapBytes()
+                                    + 200 * found.file().metrics().size())
+                            .orElse(0);
+        }
+    }
 
     private final TableCache cache;
     private final Stores stores;
 
-    /** What was signed stays true, even if the file is replaced. Reading it checks the signature again. */
-    private final Cache<String, Optional<CacheDirectory.Signed>> byPath = Caffeine.newBuilder()
-            .maximumSize(MOST_REMEMBERED)
-            .expireAfterAccess(Duration.ofMinutes(1))
+    /** What was signed stays true, even if the file is replaced. */
+    private final Cache<String, Opened> byPath = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .<String, Opened>weigher((path, opened) -> opened.heapBytes())
+            .expireAfterAccess(Duration.ofMinutes(5))
             .executor(Runnable::run)
             .build();
 
@@ -43,66 +57,78 @@ public final class SignedFiles {
 
     /** Covers some of a cut's sources. Whatever no voucher bears out is a gap. */
     public Cover available(Table table, Predicate<Source> wanted) {
-        if (table.sources().stream().noneMatch(source -> source.kind() != SourceKind.FILES && wanted.test(source))) {
-            return new Cover(List.of(), List.of());
-        }
-        Cover listed = cache.available(table);
-        List<Cover.Piece> pieces = listed.pieces().stream()
-                .filter(piece -> wanted.test(table.source(piece.source()))
-                        && !piece.sieve().isPatch())
+        List<Source> sources = table.sources().stream()
+                .filter(source -> source.kind() != SourceKind.FILES && wanted.test(source))
                 .toList();
-        List<Optional<Cover.Piece>> checked =
-                pieces.parallelStream().map(piece -> check(table, piece)).toList();
-        List<Cover.Gap> gaps = new ArrayList<>(listed.gaps());
-        gaps.removeIf(gap -> !wanted.test(table.source(gap.source())));
-        IntStream.range(0, pieces.size())
-                .filter(i -> checked.get(i).isEmpty())
-                .mapToObj(pieces::get)
-                .forEach(piece -> piece.ranges().forEach(range -> gaps.add(new Cover.Gap(piece.source(), range))));
-        return new Cover(checked.stream().flatMap(Optional::stream).toList(), gaps);
+        List<Chunk> listed = !sources.isEmpty() && TableCache.homeOf(table).isPresent() && TableCache.hasLaneRows(table)
+                ? cache.findIfItAnswers(table)
+                : List.of();
+        return SourceCover.join(
+                sources.stream().map(source -> cover(table, source, listed)).toList());
     }
 
-    /**
-     * Reads one of those pieces.
-     *
-     * @throws StoreException at once, if the file is gone, damaged or no longer what was signed
-     */
-    public BatchReader read(Table table, Source source, DataFile file, List<LaneRange> ranges, Projection columns) {
-        stores.files(table, TableCache.requireHome(table)).check(file, columns);
-        return cache.directory(table)
-                .readSigned(file, ranges, columns, voucher -> shows(voucher, table, source, ranges));
+    /** Those of some files that are known to have no worker's voucher. It takes a name's word that a file has one. */
+    List<CachedFile> unsignedAmong(Table table, List<Chunk> chunks) {
+        CacheDirectory directory = cache.directory(table);
+        List<Chunk> doubtful = chunks.stream()
+                .filter(chunk -> !directory.isNamedAsSigned(chunk.file()))
+                .toList();
+        return atOnce(doubtful, file -> open(table, file).signed.isEmpty() ? Optional.of(file) : Optional.empty());
     }
 
-    private Optional<Cover.Piece> check(Table table, Cover.Piece piece) {
-        if (!piece.sieve().isAll()) {
-            return Optional.empty();
+    private SourceCover cover(Table table, Source source, List<Chunk> listed) {
+        List<Chunk> hopeful = listed.stream().filter(this::mayBeSigned).toList();
+        if (hopeful.isEmpty()) {
+            return SourceCover.none(source);
         }
         try {
-            return signed(table, piece.file())
-                    .filter(signed -> shows(signed.voucher(), table, table.source(piece.source()), piece.ranges()))
-                    .map(signed ->
-                            new Cover.Piece(piece.source(), signed.file(), piece.ranges(), false, Sieve.ALL, true));
-        } catch (StoreException goneDamagedOrSilent) {
-            return Optional.empty();
+            SourceCover best = cache.choose(table, source, hopeful);
+            List<Chunk> named = Stream.concat(
+                            best.uses().stream().map(SourceCover.Use::chunk), best.patches().all().stream())
+                    .toList();
+            VouchedRows rows = new VouchedRows(stores, table, source);
+            List<Chunk> vouched = atOnce(named, file -> {
+                Opened opened = open(table, file);
+                return opened.signed.flatMap(signed -> rows.chunkOf(signed, opened.outdated));
+            });
+            return cache.choose(table, source, vouched);
+        } catch (StoreException leftToThePlainRead) {
+            return SourceCover.none(source);
         }
     }
 
-    private Optional<CacheDirectory.Signed> signed(Table table, CachedFile file) {
-        return Objects.requireNonNullElseGet(byPath.getIfPresent(file.path()), () -> {
-            Projection columns = Projection.all(table, TableCache.requireHome(table));
-            Optional<CacheDirectory.Signed> found =
-                    cache.fetch(() -> cache.directory(table).signed(file.listed(), columns), late -> {});
-            byPath.put(file.path(), found);
-            return found;
-        });
+    /** A file that is gone, damaged or silent gives nothing. */
+    private <T> List<T> atOnce(List<Chunk> chunks, Function<CachedFile, Optional<T>> look) {
+        Executor readers = chunks.size() > 1 ? READERS : Runnable::run;
+        return chunks.stream()
+                .map(chunk -> CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                return look.apply(chunk.file());
+                            } catch (StoreException goneDamagedOrSilent) {
+                                return Optional.<T>empty();
+                            }
+                        },
+                        readers))
+                .toList()
+                .stream()
+                .flatMap(found -> Futures.await(found).stream())
+                .toList();
     }
 
-    /** A file of a later revision may have corrections that the cut lacks. */
-    private boolean shows(Voucher voucher, Table table, Source source, List<LaneRange> ranges) {
-        return voucher.bearsOut(stores, table, source, ranges)
-                && (source.kind() == SourceKind.LOG
-                        || voucher.at(ranges).orElseThrow().stream()
-                                .allMatch(range ->
-                                        range.revision() <= source.lanes().revisionOf(range.lane())));
+    private boolean mayBeSigned(Chunk chunk) {
+        Opened opened = byPath.getIfPresent(chunk.file().path());
+        return opened == null || opened.signed.isPresent();
+    }
+
+    private Opened open(Table table, CachedFile file) {
+        return Objects.requireNonNullElseGet(byPath.getIfPresent(file.path()), () -> {
+            Projection columns = Projection.all(table, TableCache.requireHome(table));
+            Opened opened = new Opened(
+                    cache.fetch(() -> cache.directory(table).signed(file.listed(), columns), late -> {}),
+                    new ConcurrentHashMap<>());
+            byPath.put(file.path(), opened);
+            return opened;
+        });
     }
 }

@@ -206,6 +206,11 @@ public final class TableCache {
         Set<String> busy = busySources();
         chunks.dropMissingFiles();
         scrub(table, chunks, scrubberOfRounds);
+        // Statements and hand-offs would each read their rows from the store.
+        List<CachedFile> unsigned = signedFiles.unsignedAmong(table, chunks.all());
+        if (!unsigned.isEmpty() && level.get().has(FormatLevel.LEVEL_13)) {
+            unsigned.forEach(file -> chunks.discard(file.name()));
+        }
         Rendering rendering = new Rendering(
                 stores,
                 table,

@@ -3,13 +3,7 @@ package io.fedcat.stores.cache;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
-import io.fedcat.stores.EachLane;
-import io.fedcat.stores.Stores;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -20,11 +14,28 @@ import java.util.Optional;
  * may write to the cache can forge those, so a hand-off goes by this. See journal/decisions/vouchers.md.
  *
  * @param schema the store and the columns, as {@link ChunkSchema#identity} gives them
+ * @param columns the same in full, by which the file can serve later schemas. Not every voucher has them.
  * @param ranges in a row store, each with the revision at which its rows were read or added
+ * @param sieve for a patch, its only positions
  */
-public record Voucher(String schema, List<LaneRange> ranges, Omissions omissions) {
-    /** Besides one for each lane. A file with more was made of tiny writes, and a store that is so quiet can be read again. */
-    private static final int MOST_RANGES = 8192;
+public record Voucher(
+        String schema,
+        Optional<ChunkSchema> columns,
+        List<LaneRange> ranges,
+        Sieve sieve,
+        Staged staged,
+        Omissions omissions) {
+    /** It follows the schema of a voucher with a sieve or staged rows, so that a reader which knows neither takes nothing from the file. */
+    private static final String WITH_EXCEPTIONS = "+";
+
+    /** The positions whose rows are those of a correction that had not been committed yet, and may never have been. */
+    record Staged(long revision, Positions positions) {
+        static final Staged NONE = new Staged(0, Positions.NONE);
+
+        long revisionIn(LaneRange range) {
+            return positions.in(range).length == 0 ? 0 : revision;
+        }
+    }
 
     public Voucher {
         Deque<LaneRange> joined = new ArrayDeque<>();
@@ -46,58 +57,65 @@ public record Voucher(String schema, List<LaneRange> ranges, Omissions omissions
         ranges = List.copyOf(joined);
     }
 
+    /** For a file that is about to be written. */
+    Voucher(ChunkSchema schema, List<LaneRange> ranges, Sieve sieve, Staged staged) {
+        this(schema.identity(), Optional.of(schema), ranges, sieve, staged, Omissions.NONE);
+    }
+
+    /** A record never changes, so a log's revisions would only keep its ranges apart. */
+    static Voucher ofLog(ChunkSchema schema, List<LaneRange> ranges) {
+        return new Voucher(
+                schema,
+                ranges.stream()
+                        .map(range -> LaneRange.of(range.lane(), range.from(), range.to()))
+                        .toList(),
+                Sieve.ALL,
+                Staged.NONE);
+    }
+
     /** @param rows how many the signed file has */
     public static Voucher decode(byte[] bytes, long rows) {
         ByteReader in = new ByteReader(bytes);
-        String schema = in.text();
+        String schema = in.text().replace(WITH_EXCEPTIONS, "");
         List<LaneRange> ranges = in.list(CacheCodec::readRange);
-        Omissions omissions = in.remaining() > 0 ? Omissions.read(in) : Omissions.UNKNOWN;
-        return new Voucher(schema, ranges, omissions.given(rows, LaneRanges.positions(ranges)));
+        Omissions omissions =
+                (in.remaining() > 0 ? Omissions.read(in) : Omissions.UNKNOWN).given(rows, LaneRanges.positions(ranges));
+        return in.remaining() > 0
+                ? new Voucher(
+                        schema,
+                        Optional.of(CacheCodec.readSchema(in)),
+                        ranges,
+                        Sieve.read(in),
+                        new Staged(in.number(), Positions.read(in)),
+                        omissions)
+                : new Voucher(schema, Optional.empty(), ranges, Sieve.ALL, Staged.NONE, omissions);
     }
 
-    /** It is empty if the voucher is not worth its length. */
-    public Optional<byte[]> encode() {
-        return ranges.size()
-                        > MOST_RANGES
-                                + ranges.stream()
-                                        .mapToInt(LaneRange::lane)
-                                        .distinct()
-                                        .count()
-                ? Optional.empty()
-                : Optional.of(omissions
-                        .write(new ByteWriter().text(schema).list(ranges, CacheCodec::writeRange))
-                        .toArray());
+    public Voucher omitting(Omissions records) {
+        return new Voucher(schema, columns, ranges, sieve, staged, records);
     }
 
-    /** Some positions with this voucher's revisions, or empty unless it has them all. */
-    public Optional<List<LaneRange>> at(List<LaneRange> positions) {
-        LaneRanges wanted = new LaneRanges(positions);
-        List<LaneRange> found = new ArrayList<>();
-        for (LaneRange range : ranges) {
-            wanted.take(List.of(range))
-                    .forEach(part -> found.add(range.onFrom(part.from()).upTo(part.to())));
-        }
-        return LaneRanges.positions(found) == LaneRanges.positions(positions) && wanted.isEmpty()
-                ? Optional.of(found)
-                : Optional.empty();
+    public byte[] encode() {
+        boolean isPlain = sieve.isAll() && staged.positions.isEmpty();
+        ByteWriter out = new ByteWriter().text(isPlain ? schema : schema + WITH_EXCEPTIONS);
+        omissions.write(out.list(ranges, CacheCodec::writeRange));
+        CacheCodec.writeSchema(out, columns.orElseThrow());
+        sieve.write(out);
+        staged.positions.write(out.number(staged.revision));
+        return out.toArray();
     }
 
-    /** Whether the file has each row that a cut shows in these ranges, and none that a write has outdated. */
-    boolean bearsOut(Stores stores, Table table, Source source, List<LaneRange> wanted) {
-        return schema.equals(ChunkSchema.of(table, source, TableCache.requireHome(table))
-                        .identity())
-                && at(wanted).isPresent()
-                && omissions.areDeadIn(stores, table, source, wanted)
-                && (source.kind() == SourceKind.LOG
-                        || EachLane.map(wanted, stores.rows(table, source)::writesIn).stream()
-                                .flatMap(List::stream)
-                                .allMatch(this::includes));
+    /** Whether a selection that it bears out has all of the file's rows. */
+    public boolean isAllOf(CacheDirectory.Selection selection) {
+        return sieve.isAll()
+                && selection.sieve().isAll()
+                && LaneRanges.positions(ranges) == LaneRanges.positions(selection.ranges());
     }
 
-    /** @param write as {@link io.fedcat.stores.RowStore#writesIn} gives them */
-    private boolean includes(LaneRange write) {
-        return ranges.stream()
-                .filter(range -> range.lane() == write.lane() && range.from() < write.to() && write.from() < range.to())
-                .allMatch(range -> range.revision() >= write.revision());
+    int heapBytes() {
+        long bytes = 150L * ranges.size()
+                + 200L * columns.map(all -> all.columns().size()).orElse(0)
+                + Long.BYTES * (sieve.positions().size() + staged.positions.size());
+        return (int) Math.min(1 << 30, bytes);
     }
 }

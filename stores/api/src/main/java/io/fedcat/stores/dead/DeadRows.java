@@ -179,7 +179,7 @@ public final class DeadRows {
         return origins.mostIn(file) == 0
                 ? 0
                 : remembered(
-                                new FileKey(Tenancy.of(table, source), file.path()),
+                                new FileKey(Tenancy.of(table, source), file.key()),
                                 OriginRuns.class,
                                 OriginRuns::heapBytes,
                                 () -> stores.files(table, source).originsOf(file))
@@ -198,7 +198,7 @@ public final class DeadRows {
         if (dead.isEmpty()) {
             return new RoaringBitmap();
         }
-        FileKey key = new FileKey(Tenancy.of(table, source), file.path());
+        FileKey key = new FileKey(Tenancy.of(table, source), file.key());
         Optional<Mask> last =
                 Optional.ofNullable(masks.getIfPresent(key)).filter(mask -> haveSamePositions(mask.ranges, ranges));
         if (last.isPresent() && last.get().dead.equals(dead)) {

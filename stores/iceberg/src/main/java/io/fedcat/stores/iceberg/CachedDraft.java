@@ -1,7 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
@@ -16,22 +14,21 @@ import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.SignedFile;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.apache.iceberg.io.FileIO;
 
-/** A cached file on its way to the store. It keeps track of whether all of its rows can be vouched for. */
+/** A cached file on its way to the store. If it is to be signed, it copies only what vouchers bear out. */
 final class CachedDraft implements AutoCloseable {
-    /** @param schema see {@link Voucher#schema} */
-    record Vouching(Signers signers, String schema, SourceKind kind) {}
+    /** See {@link CacheDirectory#vouching}. */
+    record Vouching(Signers signers, Voucher voucher, BiPredicate<Voucher, CacheDirectory.Selection> bearsOut) {}
 
     private final FileIO io;
     private final List<FileField> fields;
     private final Draft draft;
-    private final List<LaneRange> vouched = new ArrayList<>();
-    private Optional<Vouching> vouching;
+    private final Optional<Vouching> vouching;
 
     /** By the vouchers of the files that were copied, or else by their indexes. */
     private Omissions omissions = Omissions.NONE;
@@ -44,26 +41,20 @@ final class CachedDraft implements AutoCloseable {
         this.vouching = wanted;
         wanted.ifPresent(own -> draft.sign(
                 own.signers.signer(prefix),
-                () -> vouching.flatMap(still -> voucher(still).encode())));
+                () -> own.voucher.omitting(omissions).encode()));
     }
 
     /** @param add gives the draft those rows */
     void addFresh(FreshRows rows, Consumer<Draft> add) {
         add.accept(draft);
-        vouched.addAll(rows.ranges());
+
         omissions = omissions.plus(rows.omissions().get());
     }
 
     /** @throws DamagedCacheException if the file is gone or damaged */
     void add(CacheDirectory.Selection selection) {
         try {
-            Optional<SignedFile> signed = selection.sieve().isAll() ? open(selection.file()) : Optional.empty();
-            Optional<Voucher> voucher = voucherOf(selection.file(), signed);
-            note(
-                    voucher.flatMap(found -> found.at(selection.ranges())),
-                    voucher.map(Voucher::omissions)
-                            .orElse(selection.file().omissions())
-                            .within(selection.ranges()));
+            Optional<SignedFile> signed = open(selection, false);
             try (BatchReader rows = CachedRows.within(
                     signed.map(SignedFile::rows)
                             .orElseGet(() ->
@@ -79,11 +70,10 @@ final class CachedDraft implements AutoCloseable {
     }
 
     /** Adds all of a file's rows, and decodes only its small row groups. */
-    void addWhole(CachedFile file) {
+    void addWhole(CacheDirectory.Selection all) {
+        CachedFile file = all.file();
         CachedRows.copying(io, file, fields, () -> {
-            Optional<SignedFile> signed = open(file);
-            Optional<Voucher> voucher = voucherOf(file, signed);
-            note(voucher.map(Voucher::ranges), voucher.map(Voucher::omissions).orElse(file.omissions()));
+            Optional<SignedFile> signed = open(all, true);
             if (signed.isEmpty()) {
                 draft.addFile(io, file.listed());
                 return;
@@ -112,33 +102,20 @@ final class CachedDraft implements AutoCloseable {
         draft.close();
     }
 
-    private Optional<SignedFile> open(CachedFile file) {
-        return vouching.flatMap(own -> SignedFile.open(
-                io,
-                file.listed(),
-                fields,
-                own.signers,
-                statement -> Voucher.decode(statement, file.rows()).schema().equals(own.schema)));
-    }
-
-    private static Optional<Voucher> voucherOf(CachedFile file, Optional<SignedFile> signed) {
-        return signed.map(found -> Voucher.decode(found.statement(), file.rows()));
-    }
-
-    private void note(Optional<List<LaneRange>> ranges, Omissions inThem) {
-        omissions = omissions.plus(inThem);
-        ranges.ifPresentOrElse(vouched::addAll, () -> vouching = Optional.empty());
-    }
-
-    /** A record never changes, so a log's revisions would only keep its ranges apart. */
-    private Voucher voucher(Vouching own) {
-        return new Voucher(
-                own.schema,
-                vouched.stream()
-                        .map(range -> own.kind == SourceKind.LOG
-                                ? LaneRange.of(range.lane(), range.from(), range.to())
-                                : range)
-                        .toList(),
-                omissions);
+    /** Notes the file's omissions. It is empty if the draft is not to be signed. */
+    private Optional<SignedFile> open(CacheDirectory.Selection selection, boolean whole) {
+        CachedFile file = selection.file();
+        Optional<SignedFile> signed =
+                vouching.map(own -> SignedFile.open(io, file.listed(), fields, own.signers, statement -> {
+                            Voucher voucher = Voucher.decode(statement, file.rows());
+                            return (!whole || voucher.isAllOf(selection)) && own.bearsOut.test(voucher, selection);
+                        })
+                        .orElseThrow(() -> new MissingDataException(
+                                "expected a worker's voucher for those rows in " + file.path())));
+        omissions = omissions.plus(signed.map(
+                        found -> Voucher.decode(found.statement(), file.rows()).omissions())
+                .orElse(file.omissions())
+                .within(selection.ranges()));
+        return signed;
     }
 }

@@ -159,7 +159,8 @@ final class ContentsFinder {
         wanted.forEach((file, copy) -> {
             Stored at = Objects.requireNonNull(stored.get(copy.digest()));
             copies.put(
-                    file.path(), new CachedFile(at.path(), file.rows(), at.bytes(), file.metrics(), file.omissions()));
+                    file.path(),
+                    new CachedFile(at.path(), file.rows(), at.bytes(), file.metrics(), file.omissions(), ""));
         });
         return copies;
     }

@@ -1,7 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -43,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -67,6 +67,7 @@ final class IcebergCache implements CacheDirectory {
     private static final Executor DELETERS = new SharedThreads("cache-deleter", 16);
     private static final int DELETIONS_IN_A_ROW = 16;
     private static final String SORTED = ".sorted";
+    private static final String SIGNED = ".signed";
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -110,9 +111,9 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public CacheDirectory vouching(String schema, SourceKind kind) {
+    public CacheDirectory vouching(Voucher voucher, BiPredicate<Voucher, Selection> bearsOut) {
         return new IcebergCache(
-                io, layout, restoredAt, signers, Optional.of(new CachedDraft.Vouching(signers, schema, kind)));
+                io, layout, restoredAt, signers, Optional.of(new CachedDraft.Vouching(signers, voucher, bearsOut)));
     }
 
     @Override
@@ -141,8 +142,8 @@ final class IcebergCache implements CacheDirectory {
     }
 
     private CachedFile write(long version, String note, Projection columns, Consumer<CachedDraft> addRows) {
-        try (CachedDraft draft =
-                new CachedDraft(io, columns, newPath(files, version, note + ".parquet"), prefix(version), vouching)) {
+        String path = newPath(files, version, (vouching.isPresent() ? SIGNED : "") + note + ".parquet");
+        try (CachedDraft draft = new CachedDraft(io, columns, path, prefix(version), vouching)) {
             addRows.accept(draft);
             return cached(draft.save(), columns).omitting(draft.omissions());
         }
@@ -160,7 +161,7 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public CachedFile merge(long version, Projection columns, List<CachedFile> parts) {
+    public CachedFile merge(long version, Projection columns, List<Selection> parts) {
         return write(version, columns, draft -> parts.forEach(draft::addWhole));
     }
 
@@ -193,38 +194,31 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public BatchReader read(DataFile file, List<LaneRange> ranges, Sieve sieve, Projection columns) {
-        return within(ParquetReader.open(io, file, FileField.ofCached(columns)), ranges, sieve, columns);
+        List<FileField> fields = FileField.ofCached(columns);
+        return CachedRows.within(ParquetReader.open(io, file, fields), fields, ranges, sieve)
+                .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
     }
 
     @Override
     public Optional<Signed> signed(DataFile file, Projection allColumns) {
         return SignedFile.open(io, file, FileField.ofCached(allColumns), signers, any -> true)
+                // It has no bounds then, as when a column has been widened since.
+                .or(() -> SignedFile.open(io, file, FileField.withOrigin(List.of()), signers, any -> true))
                 .map(opened -> {
                     try (opened) {
                         Voucher voucher = Voucher.decode(opened.statement(), file.rows());
                         return new Signed(
                                 cached(file.path(), file.bytes(), opened.metrics(), allColumns)
-                                        .omitting(voucher.omissions()),
+                                        .omitting(voucher.omissions())
+                                        .withDigest(opened.digest()),
                                 voucher);
                     }
                 });
     }
 
     @Override
-    public BatchReader readSigned(DataFile file, List<LaneRange> ranges, Projection columns, Predicate<Voucher> test) {
-        SignedFile signed = SignedFile.open(
-                        io,
-                        file,
-                        FileField.ofCached(columns),
-                        signers,
-                        statement -> test.test(Voucher.decode(statement, file.rows())))
-                .orElseThrow(() -> new StoreException("expected a worker's voucher in " + file.path()));
-        return within(signed.rows(), ranges, Sieve.ALL, columns);
-    }
-
-    private static BatchReader within(BatchReader all, List<LaneRange> ranges, Sieve sieve, Projection columns) {
-        return CachedRows.within(all, FileField.ofCached(columns), ranges, sieve)
-                .map(batch -> batch.withColumns(batch.columns().subList(0, columns.size())));
+    public boolean isNamedAsSigned(CachedFile file) {
+        return file.name().contains(SIGNED + ".");
     }
 
     @Override
@@ -234,7 +228,7 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public boolean isSorted(DataFile file) {
-        return Layout.nameOf(file.path()).contains(SORTED + ".");
+        return file.digest().isEmpty() && Layout.nameOf(file.path()).contains(SORTED + ".");
     }
 
     @Override
@@ -255,7 +249,7 @@ final class IcebergCache implements CacheDirectory {
                         new DataFile.Range(value(field, metrics.lower()), value(field, metrics.upper())));
             }
         }
-        return new DataFile(file.path(), file.rows(), file.bytes(), ranges);
+        return new DataFile(file.path(), file.rows(), file.bytes(), ranges, file.digest());
     }
 
     @Override

@@ -45,6 +45,7 @@ import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.iceberg.parquet.Seals;
+import io.fedcat.stores.iceberg.parquet.SignedFileIO;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -280,7 +281,7 @@ final class IcebergStore implements FileStore {
 
     @Override
     public OriginRuns originsOf(io.fedcat.stores.DataFile file) {
-        return OriginReader.read(io, new LocalFileIO(), file);
+        return OriginReader.read(SignedFileIO.of(io, file), new LocalFileIO(), file);
     }
 
     @Override
@@ -304,14 +305,14 @@ final class IcebergStore implements FileStore {
     @Override
     public FileBytes open(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path());
+        InputFile input = SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path());
         return input instanceof AttachedFile attached ? attached.open() : CheckedFile.open(input);
     }
 
     @Override
     public void check(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path());
+        InputFile input = SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path());
         CheckedFile.check(asPlanned(input, FileAccess.DIRECT), fieldsForEngines(columns));
     }
 
@@ -327,7 +328,8 @@ final class IcebergStore implements FileStore {
         Optional<Seal> sound = seal.get();
         if (sound.isEmpty() && !LocalCopies.isSound(into, bytes, fields)) {
             requireLength(file);
-            InputFile input = attachedFiles.ioFor(columns).newInputFile(file.path(), file.bytes());
+            InputFile input =
+                    SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path(), file.bytes());
             LocalCopies.copy(asPlanned(input, access), fields, into);
             return seal.get();
         }

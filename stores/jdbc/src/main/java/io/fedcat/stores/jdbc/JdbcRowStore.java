@@ -267,8 +267,8 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public List<LaneRange> writesIn(LaneRange range) {
-        return read(range, versions -> versions.writesIn(range));
+    public List<Long> writtenAfter(LaneRange range, long revision) {
+        return read(range, versions -> versions.writtenAfter(range, revision));
     }
 
     @Override

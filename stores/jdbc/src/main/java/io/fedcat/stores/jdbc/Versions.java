@@ -321,13 +321,12 @@ final class Versions {
         return new KnownCorrections.Chain(chain, state.keptRevision());
     }
 
-    /** See {@link io.fedcat.stores.RowStore#writesIn}. */
-    List<LaneRange> writesIn(LaneRange range) throws SQLException {
+    /** See {@link io.fedcat.stores.RowStore#writtenAfter}. */
+    List<Long> writtenAfter(LaneRange range, long revision) throws SQLException {
         state.requireRange(range);
         return sql.query(
-                row -> new LaneRange(range.lane(), row.getLong(1), row.getLong(2) + 1, row.getLong(3)),
-                "SELECT min(fedcat_position), max(fedcat_position), fedcat_since FROM versions WHERE " + VISIBLE
-                        + " GROUP BY fedcat_since",
+                row -> row.getLong(1),
+                "SELECT fedcat_position FROM versions WHERE " + VISIBLE + " AND fedcat_since > " + revision,
                 boundsOf(range));
     }
 

@@ -56,6 +56,10 @@ final class FrontLoad implements AutoCloseable {
     private final Cuts cuts;
     private final StatementLoad statements;
     private final ExecutorService checking = Executors.newFixedThreadPool(4);
+
+    /** Only this waits for statements. A check that queued behind a slow one would find its version below the horizon. */
+    private final ExecutorService comparing = Executors.newSingleThreadExecutor();
+
     private final Map<Snapshot, Boolean> seen = new ConcurrentHashMap<>();
 
     /** Counts the requests that have not ended, and this load itself. */
@@ -90,9 +94,11 @@ final class FrontLoad implements AutoCloseable {
     /** Waits until every request has ended and is checked. */
     void finish() throws InterruptedException {
         open.arriveAndAwaitAdvance();
-        checking.shutdown();
-        if (!checking.awaitTermination(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-            logbook.failed(LOAD_TABLE, new IllegalStateException("some snapshots were not checked in time"));
+        for (ExecutorService step : List.of(checking, comparing)) {
+            step.shutdown();
+            if (!step.awaitTermination(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+                logbook.failed(LOAD_TABLE, new IllegalStateException("some snapshots were not checked in time"));
+            }
         }
     }
 
@@ -118,6 +124,7 @@ final class FrontLoad implements AutoCloseable {
     @Override
     public void close() {
         checking.shutdownNow();
+        comparing.shutdownNow();
     }
 
     private Future<Snapshot> load() {
@@ -132,18 +139,21 @@ final class FrontLoad implements AutoCloseable {
         if (seen.putIfAbsent(snapshot, true) == null) {
             checking.execute(() -> {
                 try {
-                    long expected = ledger.below(cuts.endsAt(snapshot.version()).join())
-                            .plus(statements.upTo(snapshot.version()).effect())
-                            .rows();
+                    long events =
+                            ledger.below(cuts.endsAt(snapshot.version()).join()).rows();
+                    Amendments amendments = statements.upTo(snapshot.version());
                     long found = records(snapshot.manifestList()).stream()
                             .mapToLong(manifest -> (isOfDeletes(manifest) ? -1 : 1)
                                     * ((Long) manifest.get("added_rows_count")
                                             + (Long) manifest.get("existing_rows_count")))
                             .sum();
-                    logbook.checked(
-                            what,
-                            Optional.of("expected %s rows; found %s".formatted(expected, found))
-                                    .filter(any -> found != expected));
+                    comparing.execute(() -> {
+                        long expected = events + amendments.effect().rows();
+                        logbook.checked(
+                                what,
+                                Optional.of("expected %s rows; found %s".formatted(expected, found))
+                                        .filter(any -> found != expected));
+                    });
                 } catch (IOException | RuntimeException e) {
                     logbook.failed("checking a snapshot", e);
                 }

@@ -5,13 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import io.fedcat.stores.Conversion;
 import io.fedcat.stores.FileBytes;
-import io.fedcat.stores.Sha256;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.Checksums.Part;
-import io.fedcat.stores.row.Values;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +66,11 @@ public final class CheckedFile implements FileBytes {
             if (!AttachedFile.isMended(input)) {
                 Checksums.tailOf(file.path, file.length).ifPresent(file::learnParts);
             }
+            if (SignedFileIO.verifierOf(input)
+                    .filter(own -> file.verify(own).isEmpty())
+                    .isPresent()) {
+                throw new MissingDataException(DAMAGED.formatted(file.path));
+            }
             return file;
         } catch (RuntimeException e) {
             file.close();
@@ -101,6 +103,10 @@ public final class CheckedFile implements FileBytes {
                     .filter(part -> part.mattersTo(wanted))
                     .collect(Collectors.groupingBy(part -> part.start() / STRETCH_BYTES))
                     .values());
+            if (file.signed != null) {
+                stretches.stream().flatMap(List::stream).forEach(file::requireSigned);
+                return;
+            }
             if (stretches.size() == 1) {
                 stretches.get(0).forEach(file::checkInPieces);
                 return;
@@ -153,13 +159,13 @@ public final class CheckedFile implements FileBytes {
     }
 
     /** What a trusted writer has signed with the tail that was read on opening. From then on, only bytes that it signed are handed out. */
-    Optional<byte[]> verify(Signatures.Verifier verifier) {
+    Optional<Signatures.Verified> verify(Signatures.Verifier verifier) {
         // No other part may have supplied the footer.
         signed = tailBytes.length == 0 || parts.lastKey() != length - tailBytes.length
                 ? null
                 : Signatures.in(tailBytes, verifier).orElse(null);
         loaded = null;
-        return Optional.ofNullable(signed).map(found -> Values.bytes(found.statement()));
+        return Optional.ofNullable(signed);
     }
 
     CheckedFile needing(Map<Integer, Conversion> needed) {
@@ -279,6 +285,13 @@ public final class CheckedFile implements FileBytes {
         return pieces;
     }
 
+    private void requireSigned(Part part) {
+        if (part.length() < 0 || part.length() > Checksums.MAX_PART_BYTES) {
+            throw new MissingDataException(DAMAGED.formatted(path));
+        }
+        load(part);
+    }
+
     private void load(Part part) {
         if (part.equals(loaded)) {
             return;
@@ -287,11 +300,14 @@ public final class CheckedFile implements FileBytes {
         if (buffer.length < part.length()) {
             buffer = new byte[part.length()];
         }
+        if (signed != null && part.start() == length - tailBytes.length) {
+            System.arraycopy(tailBytes, 0, buffer, 0, tailBytes.length);
+            loaded = part;
+            return;
+        }
         readUnchecked(part.start(), buffer, 0, part.length());
         if (Checksums.of(buffer, part.length()) != part.checksum()
-                || (signed != null
-                        && !ByteBuffer.wrap(Sha256.of(buffer, 0, part.length()))
-                                .equals(signed.digests().get(part.start())))) {
+                || (signed != null && !signed.has(part, buffer, 0))) {
             throw new MissingDataException(DAMAGED.formatted(path));
         }
         loaded = part;

@@ -170,12 +170,9 @@ public final class Draft implements AutoCloseable {
         }
     }
 
-    /** Has the file {@linkplain Signatures signed} as it is finished, if there is a statement by then. Call it before adding rows. */
-    public void sign(Signatures.Signer signer, Supplier<Optional<byte[]>> statement) {
-        signing = footer -> statement
-                .get()
-                .map(said -> Signatures.before(footer, said, digests, signer))
-                .orElse(footer);
+    /** Has the file {@linkplain Signatures signed} as it is finished. Call it before adding rows. */
+    public void sign(Signatures.Signer signer, Supplier<byte[]> statement) {
+        signing = footer -> Signatures.before(footer, statement.get(), digests, signer);
     }
 
     private static List<Batch> originsFrom(Origin first, long rows) {

@@ -89,7 +89,9 @@ public final class LocalCopies implements AutoCloseable {
     }
 
     private String local(InputFile original, List<FileField> fields, boolean only) {
-        if (isUsedInPlace(original.location()) && !AttachedFile.isMended(original)) {
+        if (isUsedInPlace(original.location())
+                && !AttachedFile.isMended(original)
+                && SignedFileIO.verifierOf(original).isEmpty()) {
             CheckedFile.check(original, fields);
             return original.location();
         }

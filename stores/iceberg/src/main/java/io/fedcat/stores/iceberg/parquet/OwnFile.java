@@ -96,7 +96,7 @@ final class OwnFile implements AutoCloseable {
     }
 
     /** See {@link CheckedFile#verify}. */
-    Optional<byte[]> verify(Signatures.Verifier verifier) {
+    Optional<Signatures.Verified> verify(Signatures.Verifier verifier) {
         return file.verify(verifier);
     }
 
@@ -106,8 +106,14 @@ final class OwnFile implements AutoCloseable {
 
     /** They have no bounds unless all the file's fields were asked for, in their order. */
     Metrics metrics() {
-        boolean areAll = Arrays.equals(places, IntStream.range(0, stored.size()).toArray());
-        return FileMetrics.of(footer, areAll ? leaves : List.of(), Set.of());
+        int[] present = IntStream.range(0, places.length)
+                .filter(leaf -> places[leaf] >= 0)
+                .toArray();
+        boolean areAll = Arrays.equals(
+                Arrays.stream(present).map(leaf -> places[leaf]).toArray(),
+                IntStream.range(0, stored.size()).toArray());
+        return FileMetrics.of(
+                footer, areAll ? Arrays.stream(present).mapToObj(leaves::get).toList() : List.of(), Set.of());
     }
 
     boolean hasFirstLeaves(int count) {

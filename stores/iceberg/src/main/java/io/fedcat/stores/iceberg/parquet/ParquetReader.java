@@ -50,7 +50,10 @@ public final class ParquetReader implements BatchReader.Filler {
 
     /** @param fields the batches' columns, and then the origin's */
     public static BatchReader open(FileIO io, DataFile file, List<FileField> fields) {
-        return OwnFile.open(io, file, fields).map(OwnFile::rows).orElseGet(() -> throughDuckDb(io, file, fields));
+        FileIO checked = SignedFileIO.of(io, file);
+        return OwnFile.open(checked, file, fields)
+                .map(OwnFile::rows)
+                .orElseGet(() -> throughDuckDb(checked, file, fields));
     }
 
     static BatchReader throughDuckDb(FileIO io, DataFile file, List<FileField> fields) {

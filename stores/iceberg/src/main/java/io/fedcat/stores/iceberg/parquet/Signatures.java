@@ -6,6 +6,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.Sha256;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -24,8 +25,17 @@ public final class Signatures {
         boolean isTrusted(byte[] digest, byte[] signature);
     }
 
-    /** @param digests by the start of each part after the first, which is Parquet's magic number */
-    record Verified(ByteBuffer statement, Map<Long, ByteBuffer> digests) {}
+    /**
+     * @param digest of all that was signed, in hexadecimal
+     * @param digests by the start of each part after the first, which is Parquet's magic number
+     */
+    record Verified(String digest, ByteBuffer statement, Map<Long, ByteBuffer> digests) {
+        /** Whether a part before the tail was signed with the bytes that begin at this offset. */
+        boolean has(Checksums.Part part, byte[] bytes, int offset) {
+            return (part.start() == 0 && part.length() == ParquetFooter.MAGIC_BYTES)
+                    || ByteBuffer.wrap(Sha256.of(bytes, offset, part.length())).equals(digests.get(part.start()));
+        }
+    }
 
     private Signatures() {}
 
@@ -51,10 +61,12 @@ public final class Signatures {
             ByteReader in = new ByteReader(rest);
             byte[] signature = in.bytes();
             byte[] signed = Arrays.copyOfRange(rest, rest.length - in.remaining(), rest.length);
-            if (!verifier.isTrusted(Sha256.of(signed), signature)) {
+            byte[] digest = Sha256.of(signed);
+            if (!verifier.isTrusted(digest, signature)) {
                 return Optional.empty();
             }
             return Optional.of(new Verified(
+                    HexFormat.of().formatHex(digest),
                     ByteBuffer.wrap(in.bytes()),
                     in.list(same -> Map.entry(in.number(), ByteBuffer.wrap(in.bytes()))).stream()
                             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));

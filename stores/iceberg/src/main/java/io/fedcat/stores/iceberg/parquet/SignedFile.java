@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Values;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -11,11 +12,11 @@ import org.apache.iceberg.io.FileIO;
 /** An open file that a trusted writer has {@linkplain Signatures signed}. Any byte that is not as it was signed counts as damage. */
 public final class SignedFile implements AutoCloseable {
     private final OwnFile file;
-    private final byte[] statement;
+    private final Signatures.Verified verified;
 
-    private SignedFile(OwnFile file, byte[] statement) {
+    private SignedFile(OwnFile file, Signatures.Verified verified) {
         this.file = file;
-        this.statement = statement;
+        this.verified = verified;
     }
 
     /** It is empty for any other file, and for one whose statement fails the test. */
@@ -24,8 +25,9 @@ public final class SignedFile implements AutoCloseable {
         Optional<OwnFile> opened = OwnFile.open(io, listed, fields);
         Optional<SignedFile> signed = Optional.empty();
         try {
-            signed = opened.flatMap(
-                    own -> own.verify(verifier).filter(test).map(statement -> new SignedFile(own, statement)));
+            signed = opened.flatMap(own -> own.verify(verifier)
+                    .map(verified -> new SignedFile(own, verified))
+                    .filter(found -> test.test(found.statement())));
             return signed;
         } finally {
             if (signed.isEmpty()) {
@@ -35,7 +37,12 @@ public final class SignedFile implements AutoCloseable {
     }
 
     public byte[] statement() {
-        return statement.clone();
+        return Values.bytes(verified.statement());
+    }
+
+    /** See {@link DataFile#digest}. */
+    public String digest() {
+        return verified.digest();
     }
 
     public Metrics metrics() {

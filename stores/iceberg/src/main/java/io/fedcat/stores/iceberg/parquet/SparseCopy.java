@@ -54,6 +54,8 @@ final class SparseCopy {
     /** The file's last bytes, as far as they have been fetched along with its tail. */
     private byte[] end = new byte[0];
 
+    private Optional<Signatures.Verified> signed = Optional.empty();
+
     private SparseCopy(InputFile original, RandomAccessFile copy) {
         this.original = original;
         this.copy = copy;
@@ -76,16 +78,22 @@ final class SparseCopy {
         HeapBudget budget = new HeapBudget(original.location());
         budget.take(tail.length());
         boolean isNew = !has(tail);
+        long from = original.getLength() <= SMALL_FILE_BYTES ? 0 : tail.start();
+        end = isNew ? fetch(from, original.getLength()) : end;
+        byte[] listing = isNew ? Arrays.copyOfRange(end, end.length - tail.length(), end.length) : read(tail);
+        if (!matches(tail, listing, 0)) {
+            if (isNew) {
+                throw damaged();
+            }
+            return false;
+        }
+        Optional<Signatures.Verified> verified = SignedFileIO.verifierOf(original)
+                .map(own -> Signatures.in(listing, own).orElseThrow(this::damaged));
         if (isNew) {
-            long from = original.getLength() <= SMALL_FILE_BYTES ? 0 : tail.start();
-            end = fetch(from, original.getLength());
             write(tail, end, from);
             copy.setLength(original.getLength());
         }
-        byte[] listing = isNew ? Arrays.copyOfRange(end, end.length - tail.length(), end.length) : read(tail);
-        if (!matches(tail, listing, 0)) {
-            return false;
-        }
+        signed = verified;
         List<Part> missing = new ArrayList<>();
         for (Part part : Checksums.partsIn(listing, budget)) {
             if (part.length() > Checksums.MAX_PART_BYTES || part.start() + part.length() > tail.start()) {
@@ -172,8 +180,8 @@ final class SparseCopy {
     /** @param bytes those of the original from this position on */
     private void write(Part part, byte[] bytes, long position) {
         int offset = (int) (part.start() - position);
-        if (!matches(part, bytes, offset)) {
-            throw new MissingDataException(CheckedFile.DAMAGED.formatted(original.location()));
+        if (!matches(part, bytes, offset) || !signed.stream().allMatch(file -> file.has(part, bytes, offset))) {
+            throw damaged();
         }
         synchronized (this) {
             try {
@@ -183,6 +191,10 @@ final class SparseCopy {
                 throw new StoreException("could not write a copy of " + original.location(), e);
             }
         }
+    }
+
+    private MissingDataException damaged() {
+        return new MissingDataException(CheckedFile.DAMAGED.formatted(original.location()));
     }
 
     private boolean has(Part part) throws IOException {
