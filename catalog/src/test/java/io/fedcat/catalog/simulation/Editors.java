@@ -93,6 +93,39 @@ final class Editors {
                 });
     }
 
+    /** A log returns under its name: where it ended, beyond a gap, or too early. */
+    Work attachAgain(Dice dice, Table cut, Source former) {
+        Truth truth = world.truth(cut.name());
+        String name = former.name();
+        int lanes = former.lanes().count();
+        long[] start = new long[lanes];
+        for (int lane = 0; lane < lanes; lane++) {
+            long end = former.lanes().end().get(lane);
+            start[lane] = dice.oneIn(4) && truth.repeatsAnOrigin(name, lane, Math.max(0, end - 1))
+                    ? end - 1
+                    : end + dice.below(2);
+        }
+        SourceSpec spec = new SourceSpec(
+                name,
+                SourceKind.LOG,
+                former.location(),
+                lanes,
+                LaneVector.of(start),
+                null,
+                StoredRow.FIELD_OFFSET,
+                keysFor(SourceKind.LOG, cut));
+        return new Work(
+                "attach again",
+                new AttachSource(cut.name(), cut.schema().id(), spec),
+                now -> Work.Verdict.of(
+                        hasSameSchema(now, cut)
+                                && now.find(name).isEmpty()
+                                && IntStream.range(0, lanes)
+                                        .noneMatch(lane -> truth.repeatsAnOrigin(name, lane, start[lane])),
+                        true),
+                after -> world.exposed(after.source(name)));
+    }
+
     private SourceSpec spec(
             Dice dice,
             SourceKind kind,
@@ -130,6 +163,12 @@ final class Editors {
                     }
                     if (source.kind() == SourceKind.ROWS) {
                         world.truth(cut.name()).detachedRowStores.add(source.name());
+                    } else if (world.truth(cut.name()).publishedLogs.contains(source.name())) {
+                        List<Table> earlier = world.past.valuesOf(after);
+                        earlier.get(earlier.size() - 1)
+                                .find(source.name())
+                                .ifPresent(log ->
+                                        world.truth(cut.name()).formerLogs.put(log.name(), log));
                     }
                 });
     }

@@ -3,6 +3,7 @@ package io.fedcat.catalog.simulation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -67,10 +68,29 @@ class RowByRowTest {
                 .forEach(event -> checker.check(event).count(runs -> runs > 0)));
     }
 
+    @Property(tries = 400)
+    void soDoesItWhileLogsLeaveAndReturn(@ForAll("comingsAndGoings") List<Action> actions) {
+        Statistics.collect(Simulation.run(actions).contains("attach again"));
+        Statistics.coverage(checker -> checker.check(true).count(runs -> runs > 0));
+    }
+
     @Provide
     Arbitrary<List<Action>> actions() {
+        return actionsBy(kind -> kind.weight);
+    }
+
+    @Provide
+    Arbitrary<List<Action>> comingsAndGoings() {
+        return actionsBy(kind -> switch (kind) {
+            case ATTACH, DETACH -> kind.weight * 8;
+            case HAND_OFF -> kind.weight * 4;
+            default -> kind.weight;
+        });
+    }
+
+    private static Arbitrary<List<Action>> actionsBy(ToIntFunction<Action.Kind> weight) {
         List<Tuple.Tuple2<Integer, Action.Kind>> weights = Arrays.stream(Action.Kind.values())
-                .map(kind -> Tuple.of(kind.weight, kind))
+                .map(kind -> Tuple.of(weight.applyAsInt(kind), kind))
                 .toList();
         Arbitrary<Long> seeds = Arbitraries.randomValue(Random::nextLong);
         return Combinators.combine(Arbitraries.frequency(weights), seeds)

@@ -84,7 +84,12 @@ final class Simulation {
             case HAND_OFF -> laned.flatMap(source -> movers.handOff(dice, cut, source));
             case FOLD -> dice.source(cut, SourceKind.FILES).map(source -> movers.fold(dice, cut, source));
             case ADD_LANE -> laned.map(source -> editors.addLane(dice, cut, source));
-            case ATTACH -> Optional.of(editors.attach(dice, cut));
+            case ATTACH ->
+                Optional.of(dice.anyOf(
+                                List.copyOf(world.truth(cut.name()).formerLogs.values()))
+                        .filter(former -> dice.oneIn(2))
+                        .map(former -> editors.attachAgain(dice, cut, former))
+                        .orElseGet(() -> editors.attach(dice, cut)));
             case DETACH -> dice.anyOf(cut.sources()).map(source -> editors.detach(dice, cut, source));
             case DROP -> Optional.of(editors.drop(cut));
             default -> Optional.of(editors.alter(dice, cut));

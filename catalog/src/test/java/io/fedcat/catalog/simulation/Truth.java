@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Truth {
     final Set<String> detachedRowStores = new HashSet<>();
     final Set<String> publishedLogs = new HashSet<>();
+
+    /** By name, each log that has published and been detached, as it last was. */
+    final Map<String, Source> formerLogs = new TreeMap<>();
 
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Row> rows = new TreeMap<>();
