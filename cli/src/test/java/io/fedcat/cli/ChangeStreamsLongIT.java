@@ -25,9 +25,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -192,6 +194,67 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
             run("publisher --once shop.halted");
             assertThat(rowsOf(stores, "shop.halted")).containsOnlyKeys("1");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRecordWaitsForItsKeysOlderOneInAStoppedLane(int stopped) throws IOException {
+        String name = "overtaken" + stopped;
+        createKeyed(name, 3, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        String row = "{\"id\": %s, \"status\": \"%s\"}";
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer();
+                Stores stores = new Stores()) {
+            send(producer, new ProducerRecord<>(name, stopped, now, "torn", "torn"));
+            send(producer, new ProducerRecord<>(name, stopped, now + 1, "a", row.formatted(1, "old")));
+            send(producer, new ProducerRecord<>(name, 1 - stopped, now + 2, "b", row.formatted(1, "new")));
+            send(producer, new ProducerRecord<>(name, 2, now + 3, "c", row.formatted(2, "other")));
+            producer.flush();
+            run("publisher --once shop." + name);
+            assertThat(rowsOf(stores, "shop." + name)).containsKey("2");
+        }
+        run("bad-records --set-aside shop." + name).text();
+        assertThat(publishedRows(name)).containsExactly("1 new", "2 other");
+    }
+
+    @Test
+    void aRecordWaitsForItsKeysOlderOneThatDoesNotFitYet() throws IOException {
+        createKeyed("narrow", 2, "{name: id, type: long, key: true}, {name: amount, type: int}", "{}");
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer()) {
+            send(producer, new ProducerRecord<>("narrow", 1, now, "1", "{\"id\": 1, \"amount\": 5000000000}"));
+            send(producer, new ProducerRecord<>("narrow", 0, now + 1, "1", "{\"id\": 1, \"amount\": 7}"));
+        }
+        run("publisher --once shop.narrow");
+        run("schema widen-column shop.narrow amount long").text();
+        assertThat(publishedRows("narrow")).containsExactly("1 7");
+    }
+
+    @Test
+    void theDeletesOfATableThatWasPlainMeanwhileOutlastTheirRecords() throws Exception {
+        createKeyed("paused", 1, "{name: id, type: long, key: true}", "{}");
+        try (Producer<String, String> producer = producer();
+                Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
+            Stream.of("1", "2", "3", "4").forEach(id -> send(producer, "paused", 0, id, rowWithId(id)));
+            producer.flush();
+            run("sql", "INSERT INTO shop.paused VALUES (5)").text();
+            assertThat(publishedRows("paused")).hasSize(5);
+            run("table upsert shop.paused --off").text();
+            send(producer, "paused", 0, "2", "{\"id\": 2, \"fedcat:op\": \"d\"}");
+            Stream.of("3", "4", "5", "6").forEach(id -> send(producer, "paused", 0, id, null));
+            send(producer, "paused", 0, "4", rowWithId("4"));
+            producer.flush();
+            run("publisher --once shop.paused").text();
+            run("sql", "INSERT INTO shop.paused VALUES (6)").text();
+            run("mover shop.paused --from log --to files --leave 0s --every 0s --once")
+                    .text();
+            admin.deleteRecords(Map.of(new TopicPartition("paused", 0), RecordsToDelete.beforeOffset(10)))
+                    .all()
+                    .get();
+        }
+        run("table upsert shop.paused --drop-duplicates").text();
+        assertThat(publishedRows("paused")).containsExactly("1", "4", "6");
+        run("verify shop.paused").text();
     }
 
     @Test

@@ -10,9 +10,11 @@ import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -113,7 +115,7 @@ abstract class OnKafkaConnect extends OnOneNode {
     }
 
     /** The converters are Connect's usual ones, which send a schema with each record. After a kill it repeats what followed its last offsets. */
-    static ProcessBuilder connect(PostgresServer postgres, String settings) throws IOException {
+    static ProcessBuilder connect(PostgresServer postgres, String settings, String... moreJars) throws IOException {
         Path home = Files.createDirectories(dir.resolve("connect"));
         Path worker = Files.writeString(home.resolve("worker.properties"), """
                 bootstrap.servers=%s
@@ -146,7 +148,10 @@ abstract class OnKafkaConnect extends OnOneNode {
                         "-XX:TieredStopAtLevel=1",
                         "-XX:-UsePerfData",
                         "-cp",
-                        Artifacts.classPath(ChangeStreamsLongIT.class, "debezium", home),
+                        Stream.concat(
+                                        Stream.of(Artifacts.classPath(ChangeStreamsLongIT.class, "debezium", home)),
+                                        Stream.of(moreJars))
+                                .collect(Collectors.joining(File.pathSeparator)),
                         "org.apache.kafka.connect.cli.ConnectStandalone",
                         worker.toString(),
                         connector.toString())
@@ -180,7 +185,12 @@ abstract class OnKafkaConnect extends OnOneNode {
     }
 
     static FedcatProcess startPool() throws IOException {
-        return new FedcatProcess(cluster, "workers --claim-ttl 3s", "-XX:TieredStopAtLevel=1");
+        Stream<String> settings = Stream.ofNullable(System.getProperty(StoreSettings.PROPERTY))
+                .map(file -> "-D%s=%s".formatted(StoreSettings.PROPERTY, file));
+        return new FedcatProcess(
+                cluster,
+                "workers --claim-ttl 3s",
+                Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), settings).toArray(String[]::new));
     }
 
     /** Without them Debezium would take a new snapshot, and never send the deletes before that. */

@@ -6,9 +6,13 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records in the shapes that Debezium gives them, on a local log. ChangeStreamsLongIT has the real connector. */
 class DebeziumRecordsIT extends KeyedTables {
@@ -167,6 +171,118 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     @Test
+    void aNullForALongArrayInAStringIsNotBelievedButOneForALongTextIs() {
+        setAsideBadRecords();
+        List<Double> marks = Collections.nCopies(600, 0.5);
+        send(
+                change("c", 10, "'id':1,'status':" + marks),
+                change("c", 11, "'id':2,'status':" + marks),
+                change("c", 12, "'id':3,'status':'%s'".formatted(marks)),
+                change("c", 13, "'id':4,'status':" + marks));
+        send(
+                change("u", 20, "'id':1,'status':null"),
+                withSchema("'type':'array'", change("u", 21, "'id':2,'status':null")),
+                withSchema("'type':'string'", change("u", 22, "'id':3,'status':null")),
+                change("d", 23, "'id':4"),
+                change("c", 23, "'id':5,'status':null"));
+        assertThat(query("SELECT status IS NULL FROM @ ORDER BY id")).containsExactly("false", "false", "true");
+        assertThat(table().edits().setAside()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shiftingDeferredKeysOverASnapshotsRowThatAStatementUpdatedKeepsEveryRow(boolean oneByOne) {
+        send(envelope("r", 1, 5, "a"), envelope("r", 2, 5, "b"));
+        sql("UPDATE @ SET status = 'mended' WHERE id = 2");
+        send(
+                oneByOne,
+                change("d", 10, "'id':1,'status':'a'"),
+                change("c", 10, "'id':2,'status':'a'"),
+                change("d", 11, "'id':2,'status':'b'"),
+                change("c", 11, "'id':3,'status':'b'"));
+        assertThat(rows()).containsExactly("2:a", "3:b");
+        assertThat(table().edits().setAside()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowThatOneTransactionInsertsAndDeletesGoesAfterAMissedDelete(boolean oneByOne) {
+        send(envelope("c", 1, 5, "missed"), envelope("c", 2, 6, "missed"), envelope("c", 3, 7, "missed"));
+        send(
+                oneByOne,
+                change("c", 10, "'id':1,'status':'brief'"),
+                change("d", 11, "'id':1,'status':'brief'"),
+                change("c", 12, "'id':2,'status':'brief'"),
+                change("d", 13, "'id':2,'status':''"),
+                change("c", 14, "'id':3,'status':'brief'"),
+                withSchema("'default':'new'", change("d", 15, "'id':3,'status':'new'")));
+        assertThat(rows()).isEmpty();
+        assertThat(table().edits().setAside())
+                .as("the whole delete, which a deferrable key would send too")
+                .isOne();
+    }
+
+    @Test
+    void aRowThatPassesThroughATakenDeferredKeyLeavesThatKeysRow() {
+        send(envelope("c", 1, 5, "a"), envelope("c", 2, 6, "b"));
+        for (boolean oneByOne : List.of(false, false, true)) {
+            send(
+                    oneByOne,
+                    change("d", 10, "'id':1,'status':'a'"),
+                    change("c", 10, "'id':2,'status':'a'"),
+                    change("d", 11, "'id':2,'status':'a'"),
+                    change("c", 11, "'id':3,'status':'a'"));
+            assertThat(rows()).containsExactly("2:b", "3:a");
+        }
+        assertVerified();
+        send(change("d", 20, "'id':2,'status':'b'"));
+        assertThat(rows()).containsExactly("3:a");
+    }
+
+    @Test
+    void equalRowsOfADeferredKeyAreCounted() {
+        send(envelope("c", 1, 5, "a"), envelope("c", 2, 6, "a"), envelope("c", 3, 7, "a"));
+        List<Integer> fromAndTo = List.of(1, 3, 2, 3, 3, 4, 3, 5);
+        send(IntStream.range(0, fromAndTo.size())
+                .mapToObj(i -> change(i % 2 == 0 ? "d" : "c", 10 + i / 2, "'status':'a','id':" + fromAndTo.get(i)))
+                .toArray(String[]::new));
+        assertThat(rows()).containsExactly("3:a", "4:a", "5:a");
+        send(change("d", 15, "'id':3,'status':'a'"));
+        assertThat(rows()).containsExactly("4:a", "5:a");
+        assertThat(table().edits().setAside()).isZero();
+    }
+
+    @Test
+    void thePlaceholdersTextIsAValueBesideTheEarlierValue() {
+        send(envelope("c", 1, 5, "first"), change("c", 6, "'id':2"), envelope("c", 3, 7, "long"));
+        send(
+                withBefore("'id':1,'status':'first'", change("u", 10, "'id':1,'status':" + LEFT_OUT)),
+                withBefore("'id':2", change("u", 11, "'id':2,'status':" + LEFT_OUT)),
+                withBefore("'id':3", change("u", 12, "'id':3,'status':" + LEFT_OUT)),
+                change("c", 13, "'id':4,'status':''"),
+                change("d", 14, "'id':4,'status':''"),
+                change("c", 14, "'id':5,'status':" + LEFT_OUT),
+                withBefore("'id':1,'status':" + LEFT_OUT, change("u", 15, "'id':1,'status':" + LEFT_OUT)));
+        moveAndFold();
+        String text = LEFT_OUT.replace("'", "");
+        assertThat(rows()).containsExactly("1:" + text, "2:" + text, "3:long", "5:" + text);
+        assertVerified();
+    }
+
+    @Test
+    void aDefaultThatMayStandForANullStopsItsLane() {
+        String optional = "'type':'string','optional':true,'default':'new'";
+        UnaryOperator<String> replacingNulls = record -> record.replace("\"lsn\"", "\"snapshot\":\"false\",\"lsn\"");
+        send(
+                withSchema(optional, envelope("c", 1, 10, "new")),
+                withSchema(optional, replacingNulls.apply(envelope("c", 2, 11, "paid"))),
+                withSchema("'default':'new'", replacingNulls.apply(envelope("c", 3, 12, "new"))));
+        send(withSchema(optional, replacingNulls.apply(envelope("c", 4, 13, "new"))));
+        assertThat(rows()).containsExactly("1:new", "2:paid", "3:new");
+        assertThat(publisher.obstacle().orElseThrow()).contains("'status'", "replace.null.with.default=false");
+    }
+
+    @Test
     void aReplayedInsertOfTheDeletesOwnTransactionAddsNoRow() {
         String insert = committedAfter(50, envelope("c", 1, 10, "brief"));
         send(insert, committedAfter(50, envelope("d", 1, 20, "")));
@@ -213,6 +329,26 @@ class DebeziumRecordsIT extends KeyedTables {
 
     private void add(String column, String type) {
         alter(new SchemaEdit.Add(column, ColumnType.parse(type)));
+    }
+
+    private void send(boolean oneByOne, String... records) {
+        if (oneByOne) {
+            Stream.of(records).forEach(this::send);
+        } else {
+            send(records);
+        }
+    }
+
+    private static String withBefore(String fields, String change) {
+        return change.replace(
+                "\"before\":null", "'before':{%s}".formatted(fields).replace('\'', '"'));
+    }
+
+    private static String withSchema(String ofStatus, String change) {
+        return """
+                {'schema': {'fields': [
+                  {'field': 'before', 'fields': [{'field': 'status', %1$s}]}, {'field': 'after', 'fields': [{'field': 'status', %1$s}]},
+                  {'field': 'source', 'fields': [{'field': 'snapshot', 'optional': true, 'default': 'false'}]}]}, 'payload': %2$s}""".formatted(ofStatus, change).replace('\'', '"');
     }
 
     /** Each ten positions are one transaction. */

@@ -211,6 +211,16 @@ class KeyHistoriesIT extends KeyedTables {
     }
 
     @Test
+    void aRunningPublisherForgetsTheDeletesThatItsTableHas() {
+        create(ORDERED);
+        send(put(1, 5, "a"), put(2, 5, "b"), delete(1, 6));
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DELETES));
+        sql("DELETE FROM @ WHERE id = 2");
+        send(put(1, 1, "anew"));
+        assertThat(rows()).containsExactly("1:anew");
+    }
+
+    @Test
     void aDeleteNeedsOnlyItsKeyAndOrder() {
         create(ORDERED);
         setAsideBadRecords();

@@ -420,6 +420,22 @@ class KeyedTableIT extends KeyedTables {
     }
 
     @Test
+    void aPurgeErasesTheOrdersOfForgottenDeletes() throws IOException {
+        create(ORDERED);
+        sql("INSERT INTO @ VALUES (1, 1, 'kept'), (2, 19840229, 'deleted')");
+        sql("DELETE FROM @ WHERE id = 2");
+        assertThat(new Purge(context()).round().unreachable().toString()).contains("--forget-deletes");
+
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DELETES));
+        Purge purge = new Purge(context());
+        assertThat(Patience.until(Patience.LONG, () -> purge.round().isComplete()))
+                .isTrue();
+        try (Stream<Path> files = Files.walk(dir.resolve("files"))) {
+            assertThat(files).noneMatch(file -> file.toString().contains(".graves"));
+        }
+    }
+
+    @Test
     void aPurgeErasesReplacedRowsAndKeepsTheGraves() {
         create(ORDERED);
         send(put(1, 1, "secret"), put(2, 2, "secret"));

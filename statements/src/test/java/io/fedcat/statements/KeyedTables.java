@@ -8,6 +8,7 @@ import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.ColumnSpec;
@@ -64,6 +65,7 @@ abstract class KeyedTables {
     void start() {
         cluster = LocalCluster.in(dir.resolve("cluster"))
                 .nodes(1)
+                .level(foundedAt())
                 .retention(Duration.ofSeconds(1))
                 .inMemory()
                 .start();
@@ -79,6 +81,10 @@ abstract class KeyedTables {
                 Stores own = stores) {
             publisher.close();
         }
+    }
+
+    FormatLevel foundedAt() {
+        return FormatLevel.NEWEST;
     }
 
     static String put(int id, int seq, String status) {

@@ -2,12 +2,10 @@ package io.fedcat.cli.table;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Text;
-import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.keyed.Rekeying;
@@ -64,16 +62,10 @@ final class UpsertOptions {
     Result apply(WorkerContext context) {
         TableName name = context.table();
         if (off) {
-            if (debezium != null
-                    || dropsDuplicates
-                    || forgetsDeletes
-                    || rememberDeletes != 0
-                    || dropsOrder
-                    || !orderBy.isEmpty()) {
-                throw ExitCode.USAGE.failure("expected --off alone; found other options too");
+            if (debezium != null || dropsDuplicates || rememberDeletes != 0 || dropsOrder || !orderBy.isEmpty()) {
+                throw ExitCode.USAGE.failure("expected --off alone, or with --forget-deletes; found other options too");
             }
-            TableClient catalog = new TableClient(context);
-            catalog.save(List.of(new SetUpsert(name, catalog.table().schema().id(), null, LaneVector.EMPTY)));
+            Rekeying.turnOff(context, forgetsDeletes);
             return new Result(name, false, 0);
         }
         UpsertSpec upsert = laidOver(new TableClient(context).table().schema());

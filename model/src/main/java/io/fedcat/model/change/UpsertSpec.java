@@ -19,7 +19,7 @@ public record UpsertSpec(
         @Omittable List<String> orderBy,
         @Omittable @Nullable Format format,
         @Omittable int rememberDeletes) {
-    private static final int USUALLY_REMEMBERED = 1_000_000;
+    public static final int USUALLY_REMEMBERED = 1_000_000;
 
     public UpsertSpec {
         Limits.atMost("columns in order_by", orderBy.size(), Upsert.MOST_ORDER_COLUMNS);

@@ -14,8 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The new records of a keyed table's log that one commit is to publish.
@@ -45,6 +48,21 @@ public record ChangeRound(
                 drain(stores.log(table, log).batches(around, columns), action);
             }
         }
+    }
+
+    /** As {@link #readAround}, but it passes on only those records, each by its batch and its row there. */
+    void readThose(Set<Origin> origins, Projection columns, ObjIntConsumer<Batch> action) {
+        readAround(
+                origins::forEach,
+                columns,
+                batch -> IntStream.range(0, batch.size())
+                        .filter(row -> origins.contains(batch.origin(row)))
+                        .forEach(row -> action.accept(batch, row)));
+    }
+
+    /** Goes through all its {@link #records}. */
+    void forEachBatch(Consumer<Batch> action) {
+        drain(BatchReader.concat(ranges, records), action);
     }
 
     /** Reads all batches as the thread's progress, and closes them. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
@@ -23,6 +24,8 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.keyed.LiteralPlaceholders.Literal;
+import io.fedcat.workers.keyed.LiteralPlaceholders.Suspect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,6 +66,7 @@ final class Completions {
     private static final int SLACK = 4;
 
     /**
+     * @param literals those of its placeholders that may be the source's own values
      * @param nulls the arrays that may have been left out
      * @param base the row before it, or null if that is unknown
      * @param isRenamed whether the row before it had another key, whose delete has its order
@@ -72,6 +76,7 @@ final class Completions {
             Version record,
             List<@Nullable Object> values,
             BitSet leftOut,
+            List<Literal> literals,
             BitSet nulls,
             @Nullable Origin base,
             boolean isRenamed) {}
@@ -83,48 +88,59 @@ final class Completions {
 
     private final ChangeRound round;
     private final KeyStates states;
+    private final KeyMoves moves;
     private final int[] arrayPlaces;
+    private final Map<Origin, Suspect> perhapsLiteral = new HashMap<>();
     private final Map<Origin, Partial> partials = new LinkedHashMap<>();
     private final Map<Order, Deleted> deleted = new TreeMap<>();
     private final Map<Origin, Traced> byRoot = new HashMap<>();
     private final List<Traced> whole = new ArrayList<>();
     private final List<Partial> written = new ArrayList<>();
 
-    Completions(ChangeRound round, KeyStates states) {
+    Completions(ChangeRound round, KeyStates states, KeyMoves moves) {
         List<Column> columns = round.table().schema().columns();
         this.round = round;
         this.states = states;
+        this.moves = moves;
         this.arrayPlaces = IntStream.range(0, columns.size())
                 .filter(place -> columns.get(place).type() instanceof NestedType.ListOf
-                        || fieldOf(place).format() == LogField.Format.JSON_TEXT)
+                        || columns.get(place).type().kind() == ColumnType.Kind.STRING)
                 .toArray();
     }
 
     /** For a record that becomes its key's row, in place of this one. */
     void put(Key key, Version record, Batch decoded, Batch normalized, int row, @Nullable Version before) {
         BitSet leftOut = round.format().leftOut(decoded, row);
+        boolean isRenamed = round.format().op(decoded, row) == ChangeOp.CREATE
+                && (before == null || !before.order().tiesWith(record.order()));
         BitSet nulls = new BitSet();
-        for (int place : arrayPlaces) {
-            nulls.set(
-                    place,
-                    decoded.column(place).isNull(row)
-                            && !leftOut.get(place)
-                            && round.format().mayLackValues(decoded, row));
+        if (round.format().mayLackValues(decoded, row)) {
+            IntStream.of(arrayPlaces)
+                    .filter(place -> decoded.column(place).isNull(row))
+                    .forEach(nulls::set);
+            nulls.andNot(leftOut);
+            nulls.andNot(round.format().scalars(decoded, row));
         }
-        if (!leftOut.isEmpty() || !nulls.isEmpty()) {
-            boolean isRenamed = round.format().op(decoded, row) == ChangeOp.CREATE
-                    && (before == null || !before.order().tiesWith(record.order()));
-            partials.put(
-                    record.origin(),
-                    new Partial(
-                            key,
-                            record,
-                            normalized.row(row).values(),
-                            leftOut,
-                            nulls,
-                            ifLatest(key, before),
-                            isRenamed));
+        // An insert has all its values, unless it is half of a change of key.
+        if (leftOut.isEmpty() && (nulls.isEmpty() || (isRenamed && !moves.has(record.order())))) {
+            return;
         }
+        boolean inserts = round.format().op(decoded, row) == ChangeOp.CREATE;
+        if (!leftOut.isEmpty() && (inserts || round.format().hasBefore(decoded, row))) {
+            Origin delete = inserts ? moves.deleteAt(record.order()) : null;
+            perhapsLiteral.put(record.origin(), new Suspect(leftOut, delete == null ? record.origin() : delete));
+        }
+        partials.put(
+                record.origin(),
+                new Partial(
+                        key,
+                        record,
+                        normalized.row(row).values(),
+                        leftOut,
+                        new ArrayList<>(),
+                        nulls,
+                        ifLatest(key, before),
+                        isRenamed));
     }
 
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
@@ -140,6 +156,9 @@ final class Completions {
 
     /** Call it once, after all records. It gives those whose values cannot be known, with the reasons. */
     Map<Origin, String> trace() {
+        LiteralPlaceholders.among(round, perhapsLiteral)
+                .forEach(found ->
+                        requireNonNull(partials.get(found.record())).literals.add(found));
         Map<Origin, String> unknowable = new LinkedHashMap<>();
         for (Partial partial : partials.values()) {
             Version live = states.row(partial.key);
@@ -210,9 +229,27 @@ final class Completions {
         List<@Nullable Object> values = new ArrayList<>(traced.values);
         traced.open.stream()
                 .filter(column -> !traced.nulls.get(column))
-                .forEach(column -> values.set(column, root.get(column)));
+                .forEach(column -> values.set(column, after(traced, column, root.get(column))));
         written.add(traced.own);
         return new Row(Origin.UNKNOWN, 0, values);
+    }
+
+    /** What a left-out column holds after a row's partial ones, from what it held before them. */
+    private static @Nullable Object after(Traced traced, int column, @Nullable Object earlier) {
+        Object value = earlier;
+        for (int i = traced.chain.size() - 1; i >= 0; i--) {
+            value = after(traced.chain.get(i), column, value);
+        }
+        return value;
+    }
+
+    private static @Nullable Object after(Partial partial, int column, @Nullable Object earlier) {
+        for (Literal literal : partial.literals) {
+            if (literal.column() == column) {
+                return literal.after(earlier);
+            }
+        }
+        return earlier;
     }
 
     private void trace(Partial own, Map<Origin, String> unknowable) {
@@ -222,6 +259,9 @@ final class Completions {
                 openIn(own),
                 (BitSet) own.nulls.clone(),
                 new ArrayList<>(List.of(own)));
+        own.literals.stream()
+                .filter(Literal::isCertain)
+                .forEach(literal -> traced.values.set(literal.column(), literal.value()));
         Origin base = baseOf(own);
         for (Partial earlier = partials.get(base);
                 earlier != null && !traced.open.isEmpty();
@@ -232,7 +272,7 @@ final class Completions {
             traced.open.andNot(given);
             given.andNot(traced.nulls);
             for (int column : given.stream().toArray()) {
-                traced.values.set(column, earlier.values.get(column));
+                traced.values.set(column, after(traced, column, after(earlier, column, earlier.values.get(column))));
             }
             earlier.nulls.stream().filter(traced.open::get).forEach(traced.nulls::set);
             traced.chain.add(earlier);
@@ -275,6 +315,7 @@ final class Completions {
 
     private static BitSet openIn(Partial partial) {
         BitSet open = (BitSet) partial.leftOut.clone();
+        partial.literals.stream().filter(Literal::isCertain).forEach(literal -> open.clear(literal.column()));
         open.or(partial.nulls);
         return open;
     }

@@ -1,82 +1,165 @@
 package io.fedcat.workers.keyed;
 
-import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.model.table.Author;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 
 /**
- * Under a deferrable primary key, a transaction of PostgreSQL's may have two rows of one key, as {@code SET id = id + 1} has. Its delete
- * of one then leaves the key a row. The table has kept the later, so it must tell if the delete may have meant that one.
+ * Judges the delete of a key that the same transaction has inserted over a row. Under a deferrable primary key the source then had both
+ * rows, as in {@code SET id = id + 1}, and keeps one. Otherwise the earlier row was only the table's. A delete carries the values of the
+ * row that it means, so those decide. See journal/decisions/a-delete-names-its-row.md.
  */
 final class DoubledKeys {
+    /** These stand for the values of a displaced row that a statement wrote: any, and one that no record gave its order. */
+    private static final long OF_A_STATEMENT = 1;
+
+    private static final long PERHAPS_ONLY_THE_TABLES = 2;
+
+    private enum Left {
+        NO_ROW,
+        THE_LATER,
+        THE_EARLIER
+    }
+
+    private record Verdict(Left left, boolean isInDoubt) {}
+
     private final KeyStates states;
+    private final Fingerprints values;
+    private final KeyMoves moves;
 
-    /** By the origin of each such delete, that of the row that stays. */
-    private final Map<Origin, Origin> spared = new HashMap<>();
+    /** The row that each key's last insert has displaced in this round. */
+    private final Map<Key, Version> displaced = new HashMap<>();
 
-    DoubledKeys(KeyStates states) {
+    private final List<Origin> inDoubt = new ArrayList<>();
+
+    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves) {
         this.states = states;
+        this.values = values;
+        this.moves = moves;
     }
 
     /** For an insert that replaces a row. */
-    void inserted(Key key, Order order, Order transaction) {
-        if (transaction.isKnown()) {
-            states.mark(Mark.DOUBLED.of(key, transaction), order);
+    void inserted(Key key, Order order, Order transaction, Version row) {
+        if (!transaction.isKnown()) {
+            return;
         }
+        values.want(key);
+        if (isDoubled(key, transaction)) {
+            countUp(Mark.FURTHER_ROWS.of(key, transaction));
+        }
+        states.mark(Mark.DOUBLED.of(key, transaction), order);
+        states.mark(displacedOf(key, transaction, values.ofRow(row.origin())), order);
+        if (row.origin().author() == Author.STATEMENT) {
+            states.mark(
+                    displacedOf(key, transaction, row.order().isKnown() ? OF_A_STATEMENT : PERHAPS_ONLY_THE_TABLES),
+                    order);
+        }
+        displaced.put(key, row);
     }
 
-    /** Whether a delete that would win is of one of two rows. */
+    /** Whether a delete that would win leaves its key a row. It then sees to which. */
     boolean spares(Key key, Version delete, Order transaction, Version row) {
         if (!transaction.isKnown() || !delete.order().isKnown()) {
             return false;
         }
-        Order undoubled = states.markOf(Mark.UNDOUBLED.of(key)).orElse(Order.NONE);
-        if (states.markOf(Mark.DOUBLED.of(key, transaction)).orElse(Order.NONE).isAbove(undoubled)) {
-            states.mark(Mark.UNDOUBLED.of(key), delete.order());
-            spared.put(delete.origin(), row.origin());
+        Order undoubled = orderOf(Mark.UNDOUBLED.of(key));
+        if (!orderOf(Mark.DOUBLED.of(key, transaction)).isKnown()) {
+            return delete.order().tiesWith(undoubled);
+        }
+        if (!delete.order().isAbove(undoubled)) {
             return true;
         }
-        return delete.order().tiesWith(undoubled);
+        boolean isDoubled = isDoubled(key, transaction);
+        Key furtherDeletes = Mark.FURTHER_DELETES.of(key, transaction);
+        if (!isDoubled && !orderOf(Mark.FURTHER_ROWS.of(key, transaction)).isAbove(orderOf(furtherDeletes))) {
+            return false;
+        }
+        values.want(key);
+        Verdict verdict = judge(key, delete, transaction, row);
+        Version earlier = displaced.remove(key);
+        if (verdict.isInDoubt) {
+            inDoubt.add(delete.origin());
+        }
+        if (verdict.left == Left.NO_ROW) {
+            return false;
+        }
+        if (!isDoubled) {
+            countUp(furtherDeletes);
+        }
+        states.mark(Mark.UNDOUBLED.of(key), delete.order());
+        if (verdict.left == Left.THE_EARLIER && earlier != null) {
+            states.revive(key, row, earlier);
+            // A replay of the insert must not displace it again.
+            states.bury(key, new Grave(Grave.Kind.CLOSED, delete.order()));
+        }
+        return true;
     }
 
-    /** The deletes that are not known to have had other values than the row that stays. */
-    List<Origin> inDoubt(ChangeRound round) {
-        if (spared.isEmpty()) {
-            return List.of();
+    /** The deletes after which the source may have another row than the table, or none. */
+    List<Origin> inDoubt() {
+        return inDoubt;
+    }
+
+    private Verdict judge(Key key, Version delete, Order transaction, Version row) {
+        Fingerprints.Deleted named = values.ofDelete(delete.origin());
+        LongPredicate wasDisplaced =
+                some -> orderOf(displacedOf(key, transaction, some)).isKnown();
+        boolean namesTheEarlier = wasDisplaced.test(named.values());
+        boolean mayBeOnlyTheTables = wasDisplaced.test(PERHAPS_ONLY_THE_TABLES);
+        boolean wasEdited = mayBeOnlyTheTables || wasDisplaced.test(OF_A_STATEMENT);
+        boolean isDeferrable = states.markOf(Mark.DEFERRABLE.of(Mark.TABLE)).isPresent();
+        boolean seemsDeferred =
+                isDeferrable || named.changesAKey() || moves.has(delete.order()) || moves.has(row.order());
+        if (namesTheEarlier && seemsDeferred && named.values() == values.ofRow(row.origin())) {
+            return new Verdict(Left.THE_LATER, false);
         }
-        Set<Origin> rows = spared.values().stream()
-                .filter(row -> row.source().equals(round.log().name()))
-                .collect(Collectors.toSet());
-        Map<Origin, Integer> hashes = new HashMap<>();
-        round.readAround(
-                Stream.concat(spared.keySet().stream(), rows.stream())::forEach,
-                Projection.ofEnvelopes(round.table(), round.log(), List.of("before", "after"))
-                        .asking(Undecodable.PASS_OVER_MISFITS),
-                batch -> {
-                    for (int row = 0; row < batch.size(); row++) {
-                        Origin origin = batch.origin(row);
-                        if (spared.containsKey(origin) || rows.contains(origin)) {
-                            hashes.put(
-                                    origin,
-                                    Objects.hashCode(batch.column(rows.contains(origin) ? 1 : 0)
-                                            .get(row)));
-                        }
-                    }
-                });
-        return spared.keySet().stream()
-                .filter(delete -> !hashes.containsKey(delete)
-                        || hashes.get(delete).equals(hashes.getOrDefault(spared.get(delete), hashes.get(delete))))
-                .toList();
+        if (named.values() == values.ofRow(row.origin())) {
+            if (seemsDeferred) {
+                return new Verdict(wasEdited ? Left.THE_LATER : Left.THE_EARLIER, true);
+            }
+            return mayBeOnlyTheTables
+                    ? new Verdict(Left.NO_ROW, false)
+                    : new Verdict(namesTheEarlier ? Left.THE_LATER : Left.NO_ROW, true);
+        }
+        if (named.mayBeOnlyAKey()) {
+            // PostgreSQL publishes a deferrable key's deletes only under a full replica identity.
+            return namesTheEarlier
+                    ? new Verdict(Left.THE_LATER, !seemsDeferred)
+                    : isDeferrable || (wasEdited && seemsDeferred)
+                            ? new Verdict(Left.THE_LATER, true)
+                            : new Verdict(Left.NO_ROW, false);
+        }
+        if (!isDeferrable) {
+            states.mark(Mark.DEFERRABLE.of(Mark.TABLE), delete.order());
+        }
+        return new Verdict(Left.THE_LATER, !namesTheEarlier && !wasEdited && !seemsDeferred);
+    }
+
+    private boolean isDoubled(Key key, Order transaction) {
+        Order inserted = orderOf(Mark.DOUBLED.of(key, transaction));
+        Grave grave = states.grave(key);
+        return inserted.isAbove(orderOf(Mark.UNDOUBLED.of(key)))
+                && (grave == null || !grave.order().isAbove(inserted));
+    }
+
+    private static Key displacedOf(Key key, Order transaction, long values) {
+        return Mark.DISPLACED.of(new Key(key.high(), key.low() ^ values), transaction);
+    }
+
+    private void countUp(Key mark) {
+        states.mark(mark, Order.of(orderOf(mark).first() + 1));
+    }
+
+    private Order orderOf(Key mark) {
+        return states.markOf(mark).orElse(Order.NONE);
     }
 }

@@ -47,6 +47,7 @@ public final class KeyIndex implements AutoCloseable {
     /** The cut all of whose live rows it has. */
     private @Nullable Table seen;
 
+    private @Nullable UntoldRows untold;
     private KeyMemory.Share share;
     private long refusedBytes;
     private long refusedAtNanos;
@@ -71,6 +72,7 @@ public final class KeyIndex implements AutoCloseable {
     @Override
     public void close() {
         seen = null;
+        untold = null;
         dead = DeadSet.NONE;
         rows = new KeyMap(0);
         graves = new GraveMap(new KeyMap(0));
@@ -99,6 +101,10 @@ public final class KeyIndex implements AutoCloseable {
         LiveRows live = LiveRows.keysOf(stores, table);
         Table last = seen;
         if (last != null && continues(last, table)) {
+            if (last.schema().id() != table.schema().id()) {
+                // Deletes are forgotten only with a change of the definition.
+                forgetGraves(table);
+            }
             dead = stores.deadRows().of(table);
             live.forThose(LiveRows.between(last, table), live.eachKey(rows::put));
         } else {
@@ -130,6 +136,14 @@ public final class KeyIndex implements AutoCloseable {
     void prefetch(List<Key> keys) {
         rows.prefetch(keys);
         graves.versions().prefetch(keys);
+    }
+
+    /** The first call finds them. */
+    UntoldRows untoldRows(ChangeRound round) {
+        if (untold == null) {
+            untold = new UntoldRows(round, this);
+        }
+        return untold;
     }
 
     DeadSet dead() {

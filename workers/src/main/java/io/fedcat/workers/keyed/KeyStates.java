@@ -12,8 +12,10 @@ import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Origin;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class KeyStates {
     private final Graves graves;
     private final DeadSet.Builder killed = new DeadSet.Builder();
     private final DeadSet.Builder restored = new DeadSet.Builder();
+    private final Set<Origin> revived = new HashSet<>();
     private DeadSet truncated = DeadSet.NONE;
 
     KeyStates(Schema schema, KeyIndex index) {
@@ -53,6 +56,7 @@ final class KeyStates {
     void replace(Key key, @Nullable Version row, Version next) {
         if (row != null) {
             killed.add(row.origin());
+            revived.remove(row.origin());
         }
         rows.put(key, next);
     }
@@ -61,6 +65,12 @@ final class KeyStates {
     void restore(Key key, Version record, Origin published) {
         replace(key, record, new Version(published, record.order()));
         restored.add(published);
+    }
+
+    /** Gives a key back a row that was replaced in this round, in place of its present one. */
+    void revive(Key key, Version row, Version earlier) {
+        replace(key, row, earlier);
+        revived.add(earlier.origin());
     }
 
     void kill(String log, int lane, long from, long to) {
@@ -115,6 +125,12 @@ final class KeyStates {
 
     /** What they have killed that was not dead. Nothing can be killed afterwards. */
     DeadSet killed() {
-        return killed.build().plus(truncated).minus(restored.build()).minus(index.dead());
+        DeadSet.Builder alive = new DeadSet.Builder();
+        revived.forEach(alive::add);
+        return killed.build()
+                .minus(alive.build())
+                .plus(truncated)
+                .minus(restored.build())
+                .minus(index.dead());
     }
 }

@@ -20,6 +20,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.stores.key.Graves;
+import io.fedcat.stores.key.NotedDelete;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
@@ -29,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a table keyed, or changes how it is. The table publishes nothing and takes no statement while its keys are read. */
 public final class Rekeying {
@@ -64,7 +67,10 @@ public final class Rekeying {
             Table keyed = keyed(table, upsert);
             List<DeadFile> forgotten = accepted.contains(Loss.DELETES)
                     ? table.edits().ofGraves()
-                    : requireSameOrder(GraveFiles.of(context.stores(), keyed), table);
+                    : Stream.concat(
+                                    requireSameOrder(GraveFiles.of(context.stores(), keyed), table).stream(),
+                                    PlainDeletes.filesOf(context.stores(), table).stream())
+                            .toList();
             Graves graves = Graves.of(keyed.schema());
             DeadSet losers = Duplicates.of(context.stores(), keyed, !table.keyed(), graves);
             if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
@@ -96,6 +102,42 @@ public final class Rekeying {
         }
     }
 
+    /**
+     * Makes a table plain. Unless it forgets its deletes, it keeps those that it remembers, and {@linkplain PlainDeletes notes} the later ones.
+     *
+     * @throws CatalogException if the catalog refuses it
+     */
+    public static void turnOff(WorkerContext context, boolean forgetsDeletes) {
+        TableClient catalog = new TableClient(context);
+        Table first = catalog.table();
+        boolean notes = !forgetsDeletes
+                && first.keyed()
+                && first.schema().recordFormat() == Upsert.Format.PLAIN
+                && catalog.level().has(FormatLevel.LEVEL_14);
+        if (!notes && (!forgetsDeletes || first.edits().ofGraves().isEmpty())) {
+            catalog.save(List.of(new SetUpsert(first.name(), first.schema().id(), null, LaneVector.EMPTY)));
+            return;
+        }
+        try (EditTurn turn = EditTurn.await(context, first)) {
+            StagedEdit staged = turn.begin();
+            Table table = staged.table();
+            Edit edit = staged.killing(DeadSet.NONE)
+                    .withGraves(
+                            notes
+                                    ? PlainDeletes.begin(
+                                            context.stores(), with(table, null), turn.token(), catalog.level())
+                                    : null,
+                            notes ? List.of() : table.edits().ofGraves());
+            turn.commit(
+                            List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),
+                            0,
+                            "made the table plain")
+                    .ifPresent(refusal -> {
+                        throw new CatalogException(refusal);
+                    });
+        }
+    }
+
     /** A table without an order keeps its graves for when it has theirs again. It gives the files of no order, which hold no delete. */
     private static List<DeadFile> requireSameOrder(GraveFiles files, Table before) {
         if (files.orderBy().isEmpty()
@@ -104,6 +146,7 @@ public final class Rekeying {
         }
         List<DeadFile> others = before.edits().ofGraves().stream()
                 .filter(file -> !files.store().orderOfGraves(file).equals(Optional.of(files.orderBy())))
+                .filter(file -> !files.store().orderOfGraves(file).equals(Optional.of(NotedDelete.ORDER_BY)))
                 .toList();
         if (others.stream().anyMatch(file -> !files.store().orderOfGraves(file).equals(Optional.of(List.of())))) {
             throw ErrorCode.BAD_SCHEMA.exception(
@@ -138,12 +181,14 @@ public final class Rekeying {
     }
 
     private static Table keyed(Table table, UpsertSpec upsert) {
-        Schema schema = table.schema();
-        Table keyed = table.with(
-                table.changedAt(),
-                new Schema(schema.id(), schema.columns(), upsert.in(schema), schema.layout()),
-                table.sources());
+        Table keyed = with(table, upsert.in(table.schema()));
         KeyedDefinition.require(keyed);
         return keyed;
+    }
+
+    private static Table with(Table table, @Nullable Upsert upsert) {
+        Schema schema = table.schema();
+        return table.with(
+                table.changedAt(), new Schema(schema.id(), schema.columns(), upsert, schema.layout()), table.sources());
     }
 }

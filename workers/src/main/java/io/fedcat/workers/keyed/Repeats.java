@@ -1,6 +1,5 @@
 package io.fedcat.workers.keyed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.engines.splits.TableScan;
@@ -8,13 +7,10 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.Key;
-import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,13 +72,6 @@ final class Repeats {
     }
 
     private static ByteBuffer digestOf(Batch batch, int row, BitSet leftOut) {
-        MessageDigest sha256 = KeyReader.sha256();
-        for (int column = 0; column < batch.columns().size(); column++) {
-            Object value = leftOut.get(column) ? null : batch.column(column).get(row);
-            byte[] text = value == null ? new byte[0] : Values.text(value).getBytes(UTF_8);
-            sha256.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, value == null ? -1 : text.length));
-            sha256.update(text);
-        }
-        return ByteBuffer.wrap(sha256.digest());
+        return Fingerprints.digestOf(batch, row, column -> !leftOut.get(column));
     }
 }

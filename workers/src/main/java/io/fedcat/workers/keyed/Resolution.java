@@ -5,6 +5,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.Undecodable;
@@ -41,7 +42,7 @@ public final class Resolution {
     private static final String PERHAPS_A_REPLAY =
             "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
     private static final String PERHAPS_THE_OTHER_ROW =
-            "expected a delete to tell which of two rows of its key it means; found that it may mean the later, which the table keeps. Compare the row with the source's";
+            "expected to tell what a delete leaves of a key that its transaction inserted while the table had a row; found that the source may have had that row too, under a deferrable key, or not. Compare the key with the source's";
     private static final String NAMES_NO_KEY =
             "expected the key of a tombstone to have a field for the key column, or to be a row's key as text; found neither";
 
@@ -68,7 +69,8 @@ public final class Resolution {
 
     private long outdated;
 
-    private Resolution(ChangeRound round, KeyIndex index, Map<Origin, String> refused) {
+    private Resolution(
+            ChangeRound round, KeyIndex index, Map<Origin, String> refused, Fingerprints values, KeyMoves moves) {
         Schema schema = round.table().schema();
         this.round = round;
         this.format = round.format();
@@ -79,13 +81,13 @@ public final class Resolution {
         this.states = new KeyStates(schema, index);
         this.arrivals = new Arrivals(schema, round.log().name());
         this.truncations = new Truncations(round.log(), states);
-        this.doubled = new DoubledKeys(states);
-        this.completions = new Completions(round, states);
+        this.doubled = new DoubledKeys(states, values, moves);
+        this.completions = new Completions(round, states, moves);
         this.repeats = new Repeats(index, states);
     }
 
     /**
-     * It adds to the round's refusals. It begins again whenever it learns of one that an earlier decision depends on.
+     * It adds to the round's refusals. It begins again whenever it learns of one, or of a row's values, that an earlier decision depends on.
      *
      * @param index is brought to the round's cut, and then only read
      * @throws StoreException a {@link io.fedcat.stores.error.RecordFailure}, if a record stops its lane
@@ -94,13 +96,15 @@ public final class Resolution {
         index.follow(round.table());
         boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
         Map<Origin, String> refused = new HashMap<>();
+        Fingerprints values = new Fingerprints(round, index);
+        KeyMoves moves = new KeyMoves(round);
         while (true) {
             DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
             Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
-            Resolution resolution = new Resolution(round, index, refused);
+            Resolution resolution = new Resolution(round, index, refused, values, moves);
             round.ranges()
                     .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
-            if (completes && round.refusals().misfits().size() > known.size()) {
+            if (values.read() || (completes && round.refusals().misfits().size() > known.size())) {
                 continue;
             }
             resolution.repeats.undo(round);
@@ -226,7 +230,7 @@ public final class Resolution {
                 record.origin().lane());
         Version live = states.row(key);
         long sentAtMs = format.sentAtMs(decoded, row);
-        switch (judge(key, change, live, sentAtMs)) {
+        switch (judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs)) {
             case OUTDATED -> outdated++;
             case IN_DOUBT -> inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
             case WINS -> {
@@ -245,6 +249,22 @@ public final class Resolution {
             }
         }
         return false;
+    }
+
+    /** The row that a snapshot's would replace, as a record's if it only seems to be a statement's. */
+    private @Nullable Version withItsAuthor(@Nullable Version live, Precedence.Change snapshot, Batch batch, int row) {
+        return live != null
+                        && live.origin().author() == Author.STATEMENT
+                        && live.order().isKnown()
+                        && !live.order().isAbove(snapshot.after())
+                        && index.untoldRows(round).undoesNoStatement(live.origin(), batch, row)
+                ? new Version(
+                        new Origin(
+                                Edits.SOURCE,
+                                Author.RECORD.lane(),
+                                live.origin().position()),
+                        live.order())
+                : live;
     }
 
     private Precedence.Verdict judge(Key key, Precedence.Change change, @Nullable Version live, long sentAtMs) {
@@ -281,11 +301,8 @@ public final class Resolution {
         if (change.op() == ChangeOp.READ) {
             truncations.noteSnapshot(record.origin(), change.after());
         }
-        if (change.op() == ChangeOp.CREATE
-                && live != null
-                && record.order().isAbove(live.order())
-                && (live.order().isKnown() || live.origin().author() != Author.STATEMENT)) {
-            doubled.inserted(key, record.order(), change.after());
+        if (change.op() == ChangeOp.CREATE && live != null && record.order().isAbove(live.order())) {
+            doubled.inserted(key, record.order(), change.after(), live);
         }
         states.replace(key, live, record);
     }
@@ -337,7 +354,7 @@ public final class Resolution {
     private void setAside() {
         Map<Origin, String> reasons = new HashMap<>(refused);
         reasons.putAll(inDoubt);
-        doubled.inDoubt(round).forEach(delete -> reasons.put(delete, PERHAPS_THE_OTHER_ROW));
+        doubled.inDoubt().forEach(delete -> reasons.put(delete, PERHAPS_THE_OTHER_ROW));
         if (!reasons.isEmpty()) {
             round.refusals().add(round, reasons);
         }

@@ -27,6 +27,7 @@ import io.fedcat.workers.keyed.ChangeRound;
 import io.fedcat.workers.keyed.KeyIndex;
 import io.fedcat.workers.keyed.Refusals;
 import io.fedcat.workers.keyed.Resolution;
+import io.fedcat.workers.keyed.StoppedLanes;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,11 +67,14 @@ final class Resolver {
     private final Segments segments;
     private final Map<Integer, Stop> stops = new ConcurrentSkipListMap<>();
 
+    private final StoppedLanes backlogs;
+
     private @Nullable KeyIndex index;
 
     Resolver(WorkerContext context, Segments segments) {
         this.context = context;
         this.segments = segments;
+        this.backlogs = new StoppedLanes(context.stores());
     }
 
     /** Why a lane is stopped, if any is. Any thread may ask. */
@@ -85,6 +89,7 @@ final class Resolver {
         }
         index = null;
         stops.clear();
+        backlogs.close();
     }
 
     Round publish(Turn turn, Screening screening, Table table, Block block, boolean withSegments) {
@@ -92,8 +97,12 @@ final class Resolver {
         index = keys;
         // Not under the edit claim, since it may read the whole table.
         keys.follow(table);
-        List<Integer> lanes =
-                block.lanes().filter(lane -> !isResting(lane, table)).boxed().toList();
+        // Stopped lanes are tried together, since each may wait for another.
+        boolean retries = stops.values().stream().anyMatch(stop -> isDue(stop, table));
+        List<Integer> lanes = block.lanes()
+                .filter(lane -> retries || !stops.containsKey(lane))
+                .boxed()
+                .toList();
         while (!lanes.isEmpty()) {
             Optional<Round> round = publishLanes(turn, screening, table, block, withSegments, lanes);
             if (round.isPresent()) {
@@ -114,11 +123,16 @@ final class Resolver {
             SettingAside bad = SettingAside.screening(context.stores(), table, log.name(), turn.token());
             Refusals refusals = new Refusals(log, bad);
             NewChanges changes = new NewChanges(tail, ChangeRecords.of(table, log), refusals, memory);
-            lanes.forEach(stops::remove);
+            stops.keySet()
+                    .removeIf(
+                            lane -> lanes.contains(lane) || lane >= log.lanes().count());
             List<LaneRange> grown = new ArrayList<>(tail.grown());
             while (!grown.isEmpty()) {
                 try {
                     grown.forEach(changes::requireNoKnownFailure);
+                    backlogs.follow(table, log, stops.keySet());
+                    backlogs.requireNoneOvertaken(new ChangeRound(
+                            context.stores(), table, log, changes.format(), grown, changes::read, refusals));
                     Runnable onPublished =
                             withSegments ? segments.write(table, block, changes.asRows(grown)) : () -> {};
                     Optional<Problem> refusal =
@@ -206,11 +220,8 @@ final class Resolver {
         context.reportFailure(why);
     }
 
-    private boolean isResting(int lane, Table table) {
-        Stop stop = stops.get(lane);
-        return stop != null
-                && stop.schemaId == table.schema().id()
-                && System.nanoTime() - stop.atNanos < RETRY_AFTER.toNanos();
+    private static boolean isDue(Stop stop, Table table) {
+        return stop.schemaId != table.schema().id() || System.nanoTime() - stop.atNanos >= RETRY_AFTER.toNanos();
     }
 
     private static long positions(List<LaneRange> ranges) {

@@ -120,7 +120,9 @@ final class Leftovers {
                                 .formatted(name)));
         if (!table.edits().ofGraves().isEmpty()) {
             unreachable(
-                    "the hashes of the latest deleted keys stay among the table's metadata, with their values in the order columns, so that a replay cannot bring their rows back");
+                    "the hashes of the latest deleted keys stay among the table's metadata, with their values in the order columns, so that a replay cannot bring their rows back."
+                            + " To erase them and give that up, run 'fedcat table upsert %s%s --forget-deletes', and purge again"
+                                    .formatted(table.name(), table.keyed() ? "" : " --off"));
         }
         if (retention.paused() && !waiting.isEmpty()) {
             stuck(Retention.PAUSE);

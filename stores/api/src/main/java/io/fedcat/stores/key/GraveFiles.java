@@ -20,7 +20,9 @@ public record GraveFiles(DeadFiles store, Table table) {
 
     /** The ids of the columns of the table's order. */
     public List<Integer> orderBy() {
-        return table.schema().orderColumns().stream().map(Column::id).toList();
+        return table.keyed()
+                ? table.schema().orderColumns().stream().map(Column::id).toList()
+                : NotedDelete.ORDER_BY;
     }
 
     /** The oldest first. One that does not name its order has the table's. */
@@ -28,7 +30,7 @@ public record GraveFiles(DeadFiles store, Table table) {
         return table.edits().ofGraves().stream()
                 .filter(file -> store.orderOfGraves(file)
                         .map(orderBy()::equals)
-                        .orElse(!orderBy().isEmpty()))
+                        .orElse(!table.schema().orderColumns().isEmpty()))
                 .toList();
     }
 

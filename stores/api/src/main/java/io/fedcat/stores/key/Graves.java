@@ -1,5 +1,6 @@
 package io.fedcat.stores.key;
 
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import java.io.BufferedInputStream;
@@ -33,10 +34,12 @@ public final class Graves {
         this.remembered = remembered;
     }
 
-    /** None so far. */
+    /** None so far. Those of a plain table are {@link NotedDelete}s. */
     public static Graves of(Schema schema) {
         Upsert upsert = schema.upsert();
-        return new Graves(schema.orderColumns().size(), upsert == null ? 0 : upsert.rememberDeletes());
+        return upsert == null
+                ? new Graves(NotedDelete.ORDER_BY.size(), UpsertSpec.USUALLY_REMEMBERED)
+                : new Graves(schema.orderColumns().size(), upsert.rememberDeletes());
     }
 
     public int size() {

@@ -17,7 +17,15 @@ public enum Mark {
     /** The key looks like JSON, and its producer does not send it as bare text. */
     WRAPPED(7),
     /** The highest row that a tombstone without an order has taken from the key. */
-    TAKEN(8);
+    TAKEN(8),
+    /** The values of a row that an insert displaced. They are part of the derived key. */
+    DISPLACED(9),
+    /** In place of an order, how many rows beyond two a transaction gave the key. */
+    FURTHER_ROWS(10),
+    /** Likewise, how many of those it deleted. */
+    FURTHER_DELETES(11),
+    /** The source has had two rows of one key, under the key {@link #TABLE}. */
+    DEFERRABLE(12);
 
     public static final Key TABLE = new Key(0, 0);
 

@@ -26,7 +26,7 @@ public final class Order implements Comparable<Order> {
     }
 
     /** It is 0 for {@link #NONE}. */
-    long first() {
+    public long first() {
         return isKnown() ? values[0] : 0;
     }
 

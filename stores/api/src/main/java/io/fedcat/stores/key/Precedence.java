@@ -67,6 +67,10 @@ public final class Precedence {
         // PostgreSQL logs an insert before it waits for the transaction that deletes its key.
         boolean waited =
                 change.after.isAbove(grave.order()) && change.op == (row == null ? ChangeOp.CREATE : ChangeOp.UPDATE);
+        if (waited && row == null && grave.kind() == Grave.Kind.UNTOLD) {
+            // It may be a statement's, for which no insert waits.
+            return Verdict.IN_DOUBT;
+        }
         return waited ? Verdict.WINS : Verdict.OUTDATED;
     }
 

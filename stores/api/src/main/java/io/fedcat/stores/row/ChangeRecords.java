@@ -7,6 +7,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Order;
@@ -18,8 +19,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ public final class ChangeRecords {
 
     private static final String AFTER = Upsert.Format.DEBEZIUM.pathOf("");
     private static final String SOURCE = "source.";
+    private static final String RECORD_KEY = "record_key()";
 
     /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
     private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
@@ -66,6 +71,9 @@ public final class ChangeRecords {
     private final int sequencePlace;
     private final int leftOutPlace;
     private final int beforePlace;
+    private final int snapshotPlace;
+    private final int scalarsPlace;
+    private final int tombstonePlace;
     private final int recordKeyPlace;
     private final int timestampPlace;
     private final Projection decoded;
@@ -84,7 +92,8 @@ public final class ChangeRecords {
         List<Column> deciding = KeyReader.columnsOf(table.schema());
         this.keyPlaces = placesOf(table.schema().keyColumns());
         this.otherPlaces = IntStream.range(0, wanted.size())
-                .filter(place -> !deciding.contains(wanted.get(place)))
+                .filter(place -> !deciding.contains(wanted.get(place))
+                        && wanted.get(place).id() != 0)
                 .toArray();
         this.positionPlaces = IntStream.of(orderPlaces)
                 .filter(place ->
@@ -101,8 +110,12 @@ public final class ChangeRecords {
         this.sequencePlace = ofEnvelopes ? add(ColumnType.Kind.STRING, SOURCE + "sequence") : NOWHERE;
         this.leftOutPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:left-out") : NOWHERE;
         this.beforePlace = ofEnvelopes ? addSignOfBefore(keyPlaces[0], deletedKeyPlaces[0]) : NOWHERE;
+        this.snapshotPlace =
+                ofEnvelopes ? add(ColumnType.Kind.STRING, "json_text(%s)".formatted(StatedFields.SNAPSHOT)) : NOWHERE;
+        this.scalarsPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:scalars") : NOWHERE;
+        this.tombstonePlace = table.keyed() ? NOWHERE : add(ColumnType.Kind.BOOLEAN, "fedcat:tombstone");
         this.recordKeyPlace = resolves && !isDebezium && hasOneKeyInTheValue() && takesAnyText(wanted.get(keyPlaces[0]))
-                ? add(ColumnType.Kind.BINARY, "record_key()")
+                ? add(ColumnType.Kind.BINARY, RECORD_KEY)
                 : NOWHERE;
         this.timestampPlace =
                 resolves && log.lanes().count() > 1 ? add(ColumnType.Kind.LONG, "record_timestamp()") : NOWHERE;
@@ -119,6 +132,15 @@ public final class ChangeRecords {
         List<Column> deciding = KeyReader.columnsOf(table.schema());
         return new ChangeRecords(
                 table, log, deciding, Projection.of(table, log, deciding).fields(), true);
+    }
+
+    /** Reads the bytes of each record's own key, of tombstones too, as its first column. */
+    public static Projection ofRecordKeys(Table table, Source log) {
+        List<Column> columns = new ArrayList<>(table.schema().keyColumns());
+        List<Field> fields = new ArrayList<>(Projection.of(table, log, columns).fields());
+        columns.add(0, new Column(0, RECORD_KEY, ColumnType.of(ColumnType.Kind.BINARY), false));
+        fields.add(0, new Field(0, RECORD_KEY, 0, true));
+        return new ChangeRecords(table, log, columns, fields, true).decoded().asking(Undecodable.PASS_OVER_MISFITS);
     }
 
     /** What to read the log with. The wanted columns come first. */
@@ -149,9 +171,62 @@ public final class ChangeRecords {
 
     /** The columns for which Debezium sent a placeholder. They are null in the batch. */
     public BitSet leftOut(Batch records, int row) {
-        return leftOutPlace != NOWHERE && records.column(leftOutPlace).get(row) instanceof ByteBuffer bits
-                ? BitSet.valueOf(bits)
-                : new BitSet();
+        return bitsAt(leftOutPlace, records, row);
+    }
+
+    /** The columns that are no arrays in the source, as far as the record has a schema to say so. */
+    public BitSet scalars(Batch records, int row) {
+        return bitsAt(scalarsPlace, records, row);
+    }
+
+    public boolean hasBefore(Batch records, int row) {
+        return beforePlace != NOWHERE && !records.column(beforePlace).isNull(row);
+    }
+
+    /** For a plain table's records. */
+    public boolean isTombstone(Batch records, int row) {
+        return !records.column(tombstonePlace).isNull(row);
+    }
+
+    /** Whether a decoder must pass on what a record's schema says, to {@link #heed}. */
+    public boolean heedsSchemas() {
+        return scalarsPlace != NOWHERE;
+    }
+
+    public StatedFields statedBy(StatedFields.Written schema) {
+        return new StatedFields(
+                IntStream.of(otherPlaces)
+                        .filter(place -> pathInEnvelope(fields.get(place)).startsWith(AFTER))
+                        .boxed()
+                        .collect(Collectors.toMap(place -> place, place -> pathInEnvelope(fields.get(place)))),
+                schema);
+    }
+
+    /**
+     * It must come before the record's values are added to the batch.
+     *
+     * @param defaults tells the paths at which the record holds its field's default. It is seldom asked for.
+     * @throws io.fedcat.stores.error.MisfitException if one of its values may stand for a null
+     */
+    public void heed(
+            StatedFields stated,
+            int lane,
+            long position,
+            @Nullable Object[] values,
+            Supplier<Predicate<String>> defaults) {
+        values[scalarsPlace] = stated.scalars();
+        Object snapshot = values[snapshotPlace] instanceof Encoded json ? json.value() : values[snapshotPlace];
+        if (stated.hasDefaults() && "\"false\"".equals(snapshot)) {
+            stated.perhapsNull(defaults.get()).findFirst().ifPresent(place -> {
+                throw decoded.misfit(
+                        lane,
+                        position,
+                        ("expected to tell whether '%s' is null or has its default; found that the converter writes the default for both."
+                                        + " Give the connector value.converter.replace.null.with.default=false, or for Avro"
+                                        + " value.converter.ignore.default.for.nullables=true, and have it send the table again")
+                                .formatted(wanted.get(place).name()));
+            });
+        }
     }
 
     /** Whether it is a change of PostgreSQL's that came without its earlier row, and so without the long values that it kept. */
@@ -259,6 +334,9 @@ public final class ChangeRecords {
      */
     public void markDeleted(@Nullable Object[] values, byte @Nullable [] json) {
         values[opPlace] = TOMBSTONE;
+        if (tombstonePlace != NOWHERE) {
+            values[tombstonePlace] = true;
+        }
         if (recordKeyPlace != NOWHERE) {
             values[recordKeyPlace] = json;
         }
@@ -319,6 +397,12 @@ public final class ChangeRecords {
                                                 : " at " + fields.get(places[i]).name()));
             }
         }
+    }
+
+    private static BitSet bitsAt(int place, Batch records, int row) {
+        return place != NOWHERE && records.column(place).get(row) instanceof ByteBuffer bits
+                ? BitSet.valueOf(bits)
+                : new BitSet();
     }
 
     private BitSet emptyPlaceholders(@Nullable Object[] values, Batch.Builder batch) {
@@ -419,13 +503,13 @@ public final class ChangeRecords {
         return key.type().kind() == ColumnType.Kind.STRING || key.type().kind() == ColumnType.Kind.BINARY;
     }
 
-    private static String pathInEnvelope(Field field) {
+    static String pathInEnvelope(Field field) {
         LogField place = LogField.parse(field.name());
         return place.part() == LogField.Part.VALUE ? ConnectSchemas.withinPayload(place.path()) : "";
     }
 
     /** A field of the same format at another place. */
-    private static Field movedTo(String place, Field field) {
+    static Field movedTo(String place, Field field) {
         LogField.Format format = LogField.parse(field.name()).format();
         String name = format == LogField.Format.PLAIN
                 ? place

@@ -7,6 +7,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.LogField.Format;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +42,33 @@ public final class ConnectSchemas {
             CONNECTS + "Timestamp",
             Format.EPOCH_MILLIS);
 
-    private static final JsonMapper TREES = new JsonMapper();
+    private static final JsonMapper TREES = new JsonMapper(JsonRecords.JSON.copy());
 
     public record Meaning(ColumnType.Kind kind, Format format) {}
 
     /** @param ofColumns for each of the {@link #places}, its part of the schema */
-    private record Parsed(ByteBuffer text, List<JsonNode> ofColumns) {}
+    private record Parsed(
+            ByteBuffer text,
+            List<JsonNode> ofColumns,
+            JsonNode root,
+            @Nullable StatedFields stated) {}
+
+    private record Envelope(JsonNode root) implements StatedFields.Written {
+        @Override
+        public boolean isScalar(String path) {
+            JsonNode type = fieldAt(root, path).path("type");
+            return type.isTextual() && !type.asText().equals("array");
+        }
+
+        @Override
+        public boolean hasDefault(String path) {
+            JsonNode field = fieldAt(root, path);
+            return field.path("optional").asBoolean() && field.hasNonNull("default");
+        }
+    }
 
     private final List<LogField> fields;
+    private final @Nullable ChangeRecords changes;
 
     /** The columns whose formats assume a scale or a unit. */
     private final int[] places;
@@ -56,7 +76,8 @@ public final class ConnectSchemas {
     /** One record after the other repeats the same schema. */
     private volatile @Nullable Parsed last;
 
-    ConnectSchemas(List<LogField> fields) {
+    ConnectSchemas(List<LogField> fields, @Nullable ChangeRecords changes) {
+        this.changes = changes != null && changes.heedsSchemas() ? changes : null;
         this.fields = fields;
         this.places = IntStream.range(0, fields.size())
                 .filter(place -> fields.get(place).part() == LogField.Part.VALUE)
@@ -82,22 +103,13 @@ public final class ConnectSchemas {
     }
 
     boolean matter() {
-        return places.length > 0;
+        return places.length > 0 || changes != null;
     }
 
     /** Gives a record's values the scales and units that its schema states. */
-    void applyTo(@Nullable Object[] values, ByteBuffer schema) throws IOException {
-        Parsed parsed = last;
-        if (parsed == null || !parsed.text.equals(schema)) {
-            byte[] text = Values.bytes(schema);
-            JsonNode root = TREES.readTree(text);
-            parsed = new Parsed(
-                    ByteBuffer.wrap(text),
-                    IntStream.of(places)
-                            .mapToObj(place -> find(root, fields.get(place).path()))
-                            .toList());
-            last = parsed;
-        }
+    void applyTo(@Nullable Object[] values, ByteBuffer schema, ByteBuffer record, int lane, long position) {
+        Parsed parsed = parse(schema);
+        tellChanges(parsed, record, lane, position, values);
         for (int i = 0; i < places.length; i++) {
             if (values[places[i]] instanceof Encoded mapped) {
                 JsonNode stated = parsed.ofColumns.get(i);
@@ -110,8 +122,44 @@ public final class ConnectSchemas {
         }
     }
 
-    /** Of an array, it gives the elements' schema. */
-    private static JsonNode find(JsonNode root, String path) {
+    /** See {@link ChangeRecords#heed}. */
+    private void tellChanges(Parsed parsed, ByteBuffer record, int lane, long position, @Nullable Object[] values) {
+        if (changes != null && parsed.stated != null) {
+            changes.heed(parsed.stated, lane, position, values, () -> {
+                JsonNode payload = treeOf(record).path(PAYLOAD);
+                return path -> payload.at("/" + path.replace('.', '/'))
+                        .equals(fieldAt(parsed.root, path).path("default"));
+            });
+        }
+    }
+
+    private Parsed parse(ByteBuffer schema) {
+        Parsed parsed = last;
+        if (parsed == null || !parsed.text.equals(schema)) {
+            JsonNode root = treeOf(schema);
+            parsed = new Parsed(
+                    ByteBuffer.wrap(Values.bytes(schema)),
+                    IntStream.of(places)
+                            .mapToObj(place ->
+                                    elementsOf(fieldAt(root, fields.get(place).path())))
+                            .toList(),
+                    root,
+                    changes == null ? null : changes.statedBy(new Envelope(root)));
+            last = parsed;
+        }
+        return parsed;
+    }
+
+    /** @param json has been parsed once already */
+    private static JsonNode treeOf(ByteBuffer json) {
+        try {
+            return TREES.readTree(Values.bytes(json));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static JsonNode fieldAt(JsonNode root, String path) {
         JsonNode found = root;
         for (String name : withinPayload(path).split("\\.", -1)) {
             found = found.path("fields")
@@ -120,10 +168,11 @@ public final class ConnectSchemas {
                     .findAny()
                     .orElse(MissingNode.getInstance());
         }
-        while (found.has("items")) {
-            found = found.get("items");
-        }
         return found;
+    }
+
+    private static JsonNode elementsOf(JsonNode field) {
+        return field.has("items") ? elementsOf(field.get("items")) : field;
     }
 
     private static boolean isAUnit(Format format) {

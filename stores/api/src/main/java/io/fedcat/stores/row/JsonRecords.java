@@ -256,7 +256,7 @@ public final class JsonRecords {
                         .allMatch(field -> field.path().isEmpty());
         this.shortcuts = new JsonShortcut[projection.size()];
         Arrays.setAll(shortcuts, column -> JsonShortcut.of(projection, column));
-        this.schemas = new ConnectSchemas(projection.logFields());
+        this.schemas = new ConnectSchemas(projection.logFields(), projection.changes());
         this.root = JsonPath.rootOf(projection);
         this.ofStamp = requireNonNull(root.child(Stamp.KEY));
     }
@@ -294,12 +294,12 @@ public final class JsonRecords {
             }
             record.read(json, first, root, false);
             if (record.schema != null && record.derived != null) {
-                schemas.applyTo(record.derived, record.schema);
+                schemas.applyTo(record.derived, record.schema, ByteBuffer.wrap(bytes, offset, length), lane, position);
             }
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             String detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.toString();
             throw projection.misfit(lane, position, "expected JSON; " + detail);
         }

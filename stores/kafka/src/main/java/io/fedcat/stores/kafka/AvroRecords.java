@@ -1,8 +1,11 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.model.table.LogField;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.StatedFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +41,8 @@ final class AvroRecords {
     /** By the columns that they pass over, since those were added after the record. */
     private final Map<BitSet, IdentityHashMap<Schema, Step>> steps = new HashMap<>();
 
+    private final IdentityHashMap<Schema, StatedFields> stated = new IdentityHashMap<>();
+
     private @Nullable BinaryDecoder bytes;
 
     AvroRecords(Projection columns) {
@@ -65,6 +70,18 @@ final class AvroRecords {
             if (!in.isEnd()) {
                 throw new IOException("more follows the record");
             }
+            ChangeRecords changes = columns.changes();
+            if (changes != null && changes.heedsSchemas()) {
+                AvroEnvelope envelope = new AvroEnvelope(schema);
+                changes.heed(
+                        stated.computeIfAbsent(schema, unseen -> changes.statedBy(envelope)),
+                        lane,
+                        position,
+                        values,
+                        () -> envelope.defaultsIn(value, start, length));
+            }
+        } catch (MisfitException e) {
+            throw e;
         } catch (IOException | RuntimeException e) {
             // Avro reports bad bytes by exceptions of many kinds.
             throw columns.misfit(lane, position, "expected an Avro record of its schema; " + e);
@@ -140,7 +157,7 @@ final class AvroRecords {
     }
 
     /** The schema at the end of a path, as far as records, maps and unions with null decide it. */
-    private static Schema schemaAt(Schema schema, @Nullable String path) {
+    static Schema schemaAt(Schema schema, @Nullable String path) {
         if (schema.isUnion()) {
             List<Schema> branches = schema.getTypes().stream()
                     .filter(branch -> !branch.isNullable())

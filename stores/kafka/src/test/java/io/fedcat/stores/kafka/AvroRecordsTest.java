@@ -1,17 +1,26 @@
 package io.fedcat.stores.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
@@ -27,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -165,6 +175,53 @@ class AvroRecordsTest {
         Batch.Builder batch = Batch.Builder.of(columns.types(), 1, 0);
         decoder.decode(new KafkaRecord.Consumed(record), batch);
         return batch.build().row(0);
+    }
+
+    @Test
+    void aDefaultThatMayStandForANullDoesNotFit() {
+        Schema envelope = new Schema.Parser().parse("""
+                {"type": "record", "name": "Envelope", "fields": [
+                  {"name": "after", "type": {"type": "record", "name": "Value", "fields": [
+                    {"name": "id", "type": "int"}, {"name": "note", "type": ["string", "null"], "default": "n"}]}},
+                  {"name": "source", "type": {"type": "record", "name": "Source", "fields": [
+                    {"name": "snapshot", "type": ["string", "null"], "default": "false"}]}}]}""");
+        Table plain = Fixture.of(SourceKind.LOG, "kafka://127.0.0.1:1/events").table();
+        List<Column> columns = List.of(
+                new Column(1, "id", ColumnType.parse("int"), true),
+                new Column(2, "note", ColumnType.parse("string"), false));
+        Source log = new Source(
+                "log",
+                SourceKind.LOG,
+                "/log",
+                0,
+                columns.stream()
+                        .map(column -> new Field(column.id(), "after." + column.name(), 0, true))
+                        .toList(),
+                LaneBounds.NONE);
+        Table keyed = plain.with(
+                1,
+                new io.fedcat.model.schema.Schema(
+                        1,
+                        columns,
+                        new Upsert(List.of(), Upsert.Format.DEBEZIUM, 1),
+                        plain.schema().layout()),
+                List.of(log));
+        Projection decoded = ChangeRecords.of(keyed, log).decoded();
+        Consumer<String> decode = bytes -> new AvroRecords(decoded)
+                .decode(
+                        0,
+                        0,
+                        envelope,
+                        bytes.getBytes(UTF_8),
+                        0,
+                        bytes.length(),
+                        null,
+                        Batch.Builder.of(decoded.types(), 1, 0));
+
+        decode.accept("\2\0\2n\2");
+        decode.accept("\2\0\2x\0\12false");
+        assertThatThrownBy(() -> decode.accept("\2\0\2n\0\12false"))
+                .hasMessageContaining("ignore.default.for.nullables");
     }
 
     static ConsumerRecord<byte[], byte[]> at(int lane, long position, byte[] value) {

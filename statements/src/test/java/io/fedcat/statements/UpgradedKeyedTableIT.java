@@ -1,0 +1,59 @@
+package io.fedcat.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Graves and rows from below format level 14 do not say whether a statement left them. */
+class UpgradedKeyedTableIT extends KeyedTables {
+    @Override
+    FormatLevel foundedAt() {
+        return FormatLevel.LEVEL_13;
+    }
+
+    @Test
+    void aReplayedInsertDoesNotPassForOneThatWaited() {
+        create(DEBEZIUM);
+        String[] records = {
+            committedAfter(30, envelope("c", 1, 10, "draft")), committedAfter(30, envelope("u", 1, 20, "placed"))
+        };
+        send(records);
+        sql("DELETE FROM @");
+        upgrade();
+        send(records);
+        assertThat(rows()).isEmpty();
+        assertThat(table().edits().setAside()).isEqualTo(2);
+    }
+
+    @Test
+    void aNewSnapshotReplacesACompletedRowButNoneThatAStatementChanged() {
+        create(DEBEZIUM);
+        alter(new SchemaEdit.Add("body", ColumnType.parse("string")));
+        for (int id = 1; id <= 3; id++) {
+            send(
+                    withBody(envelope("c", id, id, "placed"), "long"),
+                    withBody(envelope("u", id, 10 + id, "paid"), "__debezium_unavailable_value"));
+        }
+        sql("UPDATE @ SET status = 'mended' WHERE id = 2");
+        sql("UPDATE @ SET body = 'mended' WHERE id = 3");
+        moveAndFold();
+        upgrade();
+        send(IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> withBody(envelope("r", id, 30, "shipped"), "long"))
+                .toArray(String[]::new));
+        assertThat(rows()).containsExactly("1:shipped", "2:mended", "3:paid");
+        assertVerified();
+    }
+
+    private void upgrade() {
+        client.cluster().raiseLevel(FormatLevel.NEWEST).join();
+    }
+
+    private static String withBody(String envelope, String body) {
+        return envelope.replace("\"status\"", "\"body\":\"%s\",\"status\"".formatted(body));
+    }
+}

@@ -1,0 +1,129 @@
+package io.fedcat.stores.row;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LogField;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.error.UnreadableRecordException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the source's row before and after a change from Debezium's envelopes, as they were sent. A resolver needs that of few records. */
+public final class RowImages {
+    private static final String AFTER = Upsert.Format.DEBEZIUM.pathOf("");
+
+    /** What Debezium sends, unless it has a default, for a column that cannot be null and that PostgreSQL left out. */
+    private static final Pattern FILLER = Pattern.compile("(1970-01-01)?[-+0:.TZ ]*|false|\\[]|\\{}|AA==");
+
+    private static final JsonMapper TREES = new JsonMapper(JsonRecords.JSON.copy());
+
+    private static final List<String> PARTS = List.of(
+            "json_text(before)",
+            "json_text(schema)",
+            "record_header(__debezium.oldkey)",
+            "record_header(__debezium.newkey)",
+            "record_timestamp()");
+    private static final List<String> TYPES_OF_PARTS = List.of("string", "string", "binary", "binary", "long");
+    private static final int BEFORE = 0;
+    private static final int SCHEMA = 1;
+    private static final int OLD_KEY = 2;
+    private static final int NEW_KEY = 3;
+    private static final int TIMESTAMP = 4;
+
+    /** The places, in the table, of the columns that come from the source's row and are not of the key. */
+    private final List<Integer> places = new ArrayList<>();
+
+    private final Set<String> keyFields = new HashSet<>();
+    private final Projection decoded;
+
+    public RowImages(Table table, Source log) {
+        List<Column> columns = new ArrayList<>();
+        List<Field> fields = new ArrayList<>();
+        for (int i = 0; i < PARTS.size(); i++) {
+            columns.add(new Column(0, PARTS.get(i), ColumnType.parse(TYPES_OF_PARTS.get(i)), false));
+            fields.add(new Field(0, PARTS.get(i), 0, true));
+        }
+        for (int place = 0; place < log.mapping().size(); place++) {
+            Column column = table.schema().columns().get(place);
+            Field field = log.mapping().get(place);
+            String path = ChangeRecords.pathInEnvelope(field);
+            if (column.key()) {
+                keyFields.add(LogField.parse(field.name()).path().replaceFirst(".*\\.", ""));
+            } else if (path.startsWith(AFTER)) {
+                places.add(place);
+                columns.addAll(List.of(column, column));
+                fields.addAll(List.of(ChangeRecords.movedTo("before." + path.substring(AFTER.length()), field), field));
+            }
+        }
+        this.decoded = new Projection(table, log, columns, fields, null, true).asking(Undecodable.PASS_OVER_MISFITS);
+    }
+
+    /** What to read the log with. */
+    public Projection decoded() {
+        return decoded;
+    }
+
+    /** The places of the table's columns that it reads. */
+    public List<Integer> places() {
+        return places;
+    }
+
+    public @Nullable Object before(Batch images, int row, int place) {
+        return images.column(PARTS.size() + 2 * places.indexOf(place)).get(row);
+    }
+
+    public @Nullable Object after(Batch images, int row, int place) {
+        return images.column(PARTS.size() + 2 * places.indexOf(place) + 1).get(row);
+    }
+
+    public boolean hasBefore(Batch images, int row) {
+        return !images.column(BEFORE).isNull(row);
+    }
+
+    /** Whether a header says that it is half of a change of key. */
+    public boolean changesAKey(Batch images, int row) {
+        return !images.column(OLD_KEY).isNull(row) || !images.column(NEW_KEY).isNull(row);
+    }
+
+    /** Whether it lacks such a header in a log that has headers. */
+    public boolean changesNoKey(Batch images, int row) {
+        return !images.column(TIMESTAMP).isNull(row) && !changesAKey(images, row);
+    }
+
+    /** Whether PostgreSQL may have sent only the key of the row before, as it does without a full replica identity. */
+    public boolean mayBeOnlyAKey(Batch images, int row) {
+        JsonNode schema = tree(images, row, SCHEMA);
+        return tree(images, row, BEFORE).properties().stream().allMatch(field -> {
+            JsonNode value = field.getValue();
+            return keyFields.contains(field.getKey())
+                    || isFiller(value)
+                    || value.equals(ConnectSchemas.fieldAt(schema, "before." + field.getKey())
+                            .path("default"));
+        });
+    }
+
+    private static boolean isFiller(JsonNode value) {
+        return value.isContainerNode()
+                ? value.valueStream().allMatch(RowImages::isFiller)
+                : value.isNull() || FILLER.matcher(value.asText()).matches();
+    }
+
+    private static JsonNode tree(Batch images, int row, int part) {
+        try {
+            return TREES.readTree(String.valueOf(images.column(part).get(row)));
+        } catch (JsonProcessingException e) {
+            throw new UnreadableRecordException(images.originLane(row), images.position(row), e);
+        }
+    }
+}

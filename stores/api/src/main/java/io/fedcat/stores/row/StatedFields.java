@@ -1,0 +1,53 @@
+package io.fedcat.stores.row;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** What the schema that one of Debezium's envelopes was written under says of a keyed table's columns. It is immutable. */
+public final class StatedFields {
+    /** Debezium leaves it null outside a snapshot. So only a converter that writes defaults for nulls gives it its default. */
+    static final String SNAPSHOT = "source.snapshot";
+
+    /** Each takes a path in the envelope. */
+    public interface Written {
+        /** Whether the schema has that field, and it is no array. */
+        boolean isScalar(String path);
+
+        /** Whether the field may be null, and has another default. */
+        boolean hasDefault(String path);
+    }
+
+    private final byte[] scalars;
+    private final Map<Integer, String> withDefaults = new TreeMap<>();
+
+    /** @param paths by the columns' places */
+    StatedFields(Map<Integer, String> paths, Written schema) {
+        BitSet places = new BitSet();
+        paths.forEach((place, path) -> {
+            places.set(place, schema.isScalar(path));
+            if (schema.hasDefault(path) && schema.hasDefault(SNAPSHOT)) {
+                withDefaults.put(place, path);
+            }
+        });
+        this.scalars = places.toByteArray();
+    }
+
+    /** The places of the columns that are no arrays, as the bytes of a {@link BitSet}. They must not be changed. */
+    byte[] scalars() {
+        return scalars;
+    }
+
+    /** The places of the columns whose value in a record may stand for a null. */
+    IntStream perhapsNull(Predicate<String> holdsItsDefault) {
+        return withDefaults.entrySet().stream()
+                .filter(column -> holdsItsDefault.test(SNAPSHOT) && holdsItsDefault.test(column.getValue()))
+                .mapToInt(Map.Entry::getKey);
+    }
+
+    boolean hasDefaults() {
+        return !withDefaults.isEmpty();
+    }
+}

@@ -1,0 +1,52 @@
+package io.fedcat.stores.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.stores.row.StatedFields;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.avro.JsonProperties;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The Avro schema of one of Debezium's envelopes. */
+record AvroEnvelope(Schema schema) implements StatedFields.Written {
+    @Override
+    public boolean isScalar(String path) {
+        return !Set.of(Schema.Type.ARRAY, Schema.Type.UNION, Schema.Type.NULL)
+                .contains(AvroRecords.schemaAt(schema, path).getType());
+    }
+
+    @Override
+    public boolean hasDefault(String path) {
+        Schema.Field field = fieldAt(path);
+        return field != null
+                && field.schema().isNullable()
+                && field.hasDefaultValue()
+                && !JsonProperties.NULL_VALUE.equals(field.defaultVal());
+    }
+
+    /** Tells the paths at which a record holds its field's default. */
+    Predicate<String> defaultsIn(byte[] value, int start, int length) {
+        try {
+            Object record = new GenericDatumReader<>(schema)
+                    .read(null, DecoderFactory.get().binaryDecoder(value, start, length, null));
+            return path -> Objects.equals(
+                    AvroRecords.find(record, path), GenericData.get().getDefaultValue(requireNonNull(fieldAt(path))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Schema.@Nullable Field fieldAt(String path) {
+        int dot = path.lastIndexOf('.');
+        Schema parent = AvroRecords.schemaAt(schema, dot < 0 ? null : path.substring(0, dot));
+        return parent.getType() == Schema.Type.RECORD ? parent.getField(path.substring(dot + 1)) : null;
+    }
+}

@@ -1,0 +1,137 @@
+package io.fedcat.workers.keyed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.ChangeOp;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.RowImages;
+import io.fedcat.stores.row.Values;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells rows apart by their values, for a few of a round's keys: their published rows, their new ones, and those that their deletes name. */
+final class Fingerprints {
+    /** @param mayBeOnlyAKey whether its values may be no row's */
+    record Deleted(long values, boolean mayBeOnlyAKey, boolean changesAKey) {}
+
+    /** That of a row which could not be read. */
+    static final long UNKNOWN = 0;
+
+    private static final Deleted UNREAD = new Deleted(-1, false, false);
+
+    private final ChangeRound round;
+    private final KeyIndex index;
+    private final Set<Key> wanted = new HashSet<>();
+    private final Map<Origin, Long> rows = new ConcurrentHashMap<>();
+    private final Map<Origin, Deleted> deletes = new HashMap<>();
+    private int known;
+
+    Fingerprints(ChangeRound round, KeyIndex index) {
+        this.round = round;
+        this.index = index;
+    }
+
+    /** Its answers about this key count only after the next {@link #read}. */
+    void want(Key key) {
+        wanted.add(key);
+    }
+
+    long ofRow(Origin row) {
+        return rows.getOrDefault(row, UNKNOWN);
+    }
+
+    Deleted ofDelete(Origin delete) {
+        return deletes.getOrDefault(delete, UNREAD);
+    }
+
+    /** Returns whether more keys have been wanted since the last time. */
+    boolean read() {
+        if (wanted.size() == known) {
+            return false;
+        }
+        known = wanted.size();
+        RowImages images = new RowImages(round.table(), round.log());
+        readNewRows(images);
+        readPublishedRows(images);
+        round.readThose(
+                deletes.keySet(),
+                images.decoded(),
+                (batch, row) -> deletes.put(
+                        batch.origin(row),
+                        new Deleted(
+                                of(images, place -> images.before(batch, row, place)),
+                                images.mayBeOnlyAKey(batch, row),
+                                images.changesAKey(batch, row))));
+        return true;
+    }
+
+    static ByteBuffer digestOf(Batch batch, int row, IntPredicate columns) {
+        return digestOf(
+                IntStream.range(0, batch.columns().size()).filter(columns),
+                column -> batch.column(column).get(row));
+    }
+
+    private static ByteBuffer digestOf(IntStream places, IntFunction<@Nullable Object> values) {
+        MessageDigest sha256 = KeyReader.sha256();
+        places.forEach(place -> {
+            Object value = values.apply(place);
+            byte[] text = value == null ? new byte[0] : Values.text(value).getBytes(UTF_8);
+            sha256.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, value == null ? -1 : text.length));
+            sha256.update(text);
+        });
+        return ByteBuffer.wrap(sha256.digest());
+    }
+
+    private void readNewRows(RowImages images) {
+        KeyReader keys =
+                new KeyReader(round.table().schema(), round.table().schema().columns());
+        round.forEachBatch(records -> {
+            Batch batch = round.format().normalized(records);
+            for (int row = 0; row < batch.size(); row++) {
+                ChangeOp op = round.format().op(records, row);
+                if (op.hasKey() && wanted.contains(keys.key(batch, row))) {
+                    if (op == ChangeOp.DELETE) {
+                        deletes.put(batch.origin(row), UNREAD);
+                    } else {
+                        note(images, batch, row);
+                    }
+                }
+            }
+        });
+    }
+
+    private void readPublishedRows(RowImages images) {
+        DeadSet.Builder published = new DeadSet.Builder();
+        wanted.stream()
+                .flatMap(key -> Stream.ofNullable(index.liveRow(key)))
+                .forEach(row -> published.add(row.origin()));
+        new LiveRows(round.stores(), TableScan.of(round.table()))
+                .forThose(
+                        published.build(),
+                        batch -> IntStream.range(0, batch.size()).forEach(row -> note(images, batch, row)));
+    }
+
+    private void note(RowImages images, Batch batch, int row) {
+        rows.put(batch.origin(row), of(images, place -> batch.column(place).get(row)));
+    }
+
+    private static long of(RowImages images, IntFunction<@Nullable Object> values) {
+        return digestOf(images.places().stream().mapToInt(place -> place), values)
+                .getLong();
+    }
+}
