@@ -33,9 +33,33 @@ The old list stays in the note and shrinks as entries are added. Its digests can
 The same release reads partition values and spaced CSV differently, so an unchanged input would have looked new to a note of the earlier release. Samples are therefore also compared
 in the old spelling, and without the columns in which all of them are null.
 
-## What is left
+## Which file it is
 
-- **A file beyond the last 20,000 is loaded again.** The entries could go to the file store's board in chunks that the note names. That was designed and not built:
-  a chunk that is lost, or left behind in a detached store, would stop every load of the table.
-- **An equal file that is named alone is skipped.** Nothing tells it from the same file under a new name.
-- **A failed ingest that is repeated from a pipe or another path, with other rows first, doubles rows.** Its first batch is that of any new input.
+Equal bytes may be a repeat, a renamed file, a copy or another day's rows.
+
+| Option | Outcome |
+|---|---|
+| The path alone | Every renamed directory would be refused. Not built. |
+| The name, or a name like `calls (1).csv` | Days' directories have files of one name, and a browser numbers the next day's download too. Not built. |
+| The time of writing | One job writes several files within a tick of the clock. Not built. |
+| The real path, or else the inode with that time | Chosen, from level 15. An archive's files share a time of whole seconds, and may get one inode in turn, so those also need the inode's own time. |
+
+The same bytes at the same path, or from a pipe, count as a repeat. A job's retry that writes its file anew does exactly what the next day's run does, so only the user can tell them apart, with `--again`.
+An entry from before level 15 has no identity, and takes that of the next equal file that a load commits beside it. Refusing there would stop every job that names its whole directory.
+
+## How many files
+
+| Option | Outcome |
+|---|---|
+| Older entries in the file store | A chunk that is lost, or left in a detached store, stops every load. Collectors, relocations and restores would each need to know them. Not built. |
+| Forget them, and refuse files that are older than the forgotten ones | A file that is fetched again is new by its time. Not built. |
+| Further notes of 512 KiB that never change, and a refusal after twenty | Chosen, from level 15. They are saved, backed up and restored with the rows. All of a table's notes come in one reply, which a read replica passes on in a frame of 16 MiB. |
+
+## Rows in another order
+
+From level 15, a note has hashes of 256 to 512 rows at even steps through all that its run wrote, or of every row if they are fewer. They have 53 bits: the samples' 32 bits for a column would match by chance
+in most inputs of ten million rows. An unnamed input that has one is refused, once that run shows no sign of life.
+
+A file is searched before it is written. A pipe is searched batch by batch. Copying it to a file first was rejected, since a producer that never ends its pipe would write nothing after a crash.
+
+An input that has none of the traced rows counts as a new one. With all its rows changed, it is exactly a next day's snapshot. `--id` says otherwise.

@@ -16,10 +16,12 @@ import io.fedcat.workers.load.Load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,89 @@ class RepeatedInputsIT extends LoadedTables {
         load(home.resolve("in"), "--copies=load").text();
         load(home.resolve("in")).text();
         assertThat(sql(COUNTS)).containsExactly("2,1");
+    }
+
+    @Test
+    void anEqualFileThatIsNamedAloneIsRefusedUntilItsMeaningIsGiven() throws IOException {
+        create("id long", "").text();
+        Path monday = write("monday/cranes.csv", "id\n4\n");
+        Path tuesday = write("tuesday/cranes.csv", "id\n4\n");
+        Files.setLastModifiedTime(tuesday, Files.getLastModifiedTime(monday));
+        load(monday).text();
+        load(tuesday).assertFailed(ExitCode.REFUSED, "--copies load");
+        assertThat(load(tuesday, "--copies=skip").text()).startsWith("Loaded 0 rows");
+        assertThat(load(tuesday, "--copies=load").text()).startsWith("Loaded 1 row");
+        load(tuesday, "--copies=load").text();
+
+        // A job's retry fetches one again, and the other is put away.
+        Files.move(write("fetched", "id\n4\n"), monday, StandardCopyOption.REPLACE_EXISTING);
+        load(monday).text();
+        load(Files.move(tuesday, home.resolve("done.csv"))).text();
+        assertThat(sql(COUNTS)).containsExactly("2,1");
+    }
+
+    @Test
+    void aKilledLoadOfAnEqualFileGoesOnWithItsOwnRows() throws IOException, SQLException {
+        create("id long; n int", "").text();
+        Path first = large("a.parquet", 0, 1, "snappy");
+        Path second = Files.copy(first, home.resolve("b.parquet"));
+        loadUntil(first, null, -1);
+        loadUntil(second, "twice", 2);
+        loadUntil(second, null, -1);
+        loadUntil(first, null, -1);
+        assertThat(sql(COUNTS)).containsExactly("14000,7000");
+    }
+
+    @Test
+    void aFileIsRememberedHoweverManyFollowIt() throws IOException {
+        create("id long; day int", "").text();
+        Path first = write("first.csv", "id\n-1\n");
+        load(first).text();
+        for (int id = 0; id < 20_000; id++) {
+            write("in/day=1/%s.csv".formatted(id), "id\n" + id + "\n");
+        }
+        load(home.resolve("in")).text();
+        assertThat(load(first, write("last.csv", "id\n-2\n")).text()).startsWith("Loaded 1 row");
+        load(Files.copy(first, home.resolve("equal.csv"))).assertFailed(ExitCode.REFUSED, "--copies");
+        assertThat(sql(COUNTS)).containsExactly("20002,20002");
+
+        assertThat(load(first, "--again=twice").text()).startsWith("Loaded 1 row");
+        assertThat(load(first, "--again=twice").text()).startsWith("Loaded 0 rows");
+    }
+
+    @Test
+    void aFullHistoryForgetsFilesOnlyOnRequest() throws IOException {
+        run("table create -f", write("table.yaml", """
+                table: %s
+                columns: [{name: id, type: long}]
+                sources: [{name: files, kind: files, location: files}]
+                """.formatted(table)), "--store-dir", home)
+                .text();
+        for (int page = 1; page <= 20; page++) {
+            setNote("fedcat-load:" + page, "{\"whole\":[\"AAAAAAAAAAAA\"]}");
+        }
+        setNote("fedcat-load", "{\"loaded\":[],\"unfinished\":{},\"next_page\":21}");
+        Path file = write("a.csv", "id\n1\n");
+        assertThat(load(file).err()).contains("--forget fedcat-load:1 ");
+        run("ingest --forget fedcat-load:1", table, write("none.jsonl", "")).text();
+        assertThat(load(file).text()).startsWith("Loaded 1 row");
+    }
+
+    @Test
+    void aFileFromAnotherPathIsSearchedForEveryBatchOfAFailedIngest() throws IOException {
+        create("id long", "").text();
+        BiFunction<Integer, Integer, String> ids = (from, to) ->
+                IntStream.range(from, to).mapToObj(id -> id + "\n").collect(joining());
+        assertThat(run("ingest", table, write("a.csv", "id\n" + ids.apply(0, 100_000) + "x\n"))
+                        .err())
+                .contains("in row 100001");
+        String rest = "id\n" + ids.apply(100_000, 160_000);
+        assertThat(run("ingest", table, write("b.csv", rest + ids.apply(70_000, 71_000)))
+                        .err())
+                .contains("a.csv wrote up to row 100000", "its rows 50001 to 61000");
+        assertThat(sql(COUNTS)).containsExactly("100000,100000");
+        run("ingest", table, write("b.csv", rest)).text();
+        assertThat(sql(COUNTS)).containsExactly("160000,160000");
     }
 
     @Test

@@ -110,6 +110,40 @@ class RestoredIngestIT {
         }
     }
 
+    @Test
+    void aRepeatIntoTheRowStoreOfATableThatTheRestoreLostStops() throws IOException {
+        Path backup = dir.resolve("backup");
+        String command = "ingest TABLE --source rows";
+        BackedUpTable lost;
+        try (LocalCluster cluster =
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
+            lost = new BackedUpTable(cluster, dir, "t.events");
+            lost.run("backup create --pin 1h", backup).text();
+            lost.create().run(command, csv(0, "bad")).assertFailed(ExitCode.PARTLY_DONE, "in row 50001");
+        }
+        Path restored = dir.resolve("restored");
+        try {
+            Run.of("cluster up --nodes 1 --dir", restored, "--restore", backup).text();
+            BackedUpTable table = lost.in(LocalCluster.open(restored)).create();
+            catalogUrl = table.cluster().catalogUrl();
+            table.run("backup export TABLE", dir.resolve("later")).text();
+            table.run(command + " --id export", dir.resolve("later/missing")).text();
+
+            String doubt = table.run(command, csv(0, "-1"))
+                    .assertFailed(ExitCode.FAILED, "all its rows are in doubt")
+                    .err();
+            table.run(
+                            command + " --skip 50000 --forget",
+                            doubt.replaceFirst("(?s).*--forget (\\S+).*", "$1"),
+                            csv(0, "-1"))
+                    .text();
+            assertEachRowOnce();
+            table.run(command, csv(0, "-1")).text();
+        } finally {
+            Run.of("cluster down --dir", restored);
+        }
+    }
+
     /** The notes end with the table, as they do in a restore, and the log keeps the rows. */
     @Test
     void aRepeatIntoATableThatWasCreatedAgainStops() throws IOException {

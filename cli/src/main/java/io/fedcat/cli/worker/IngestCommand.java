@@ -1,5 +1,6 @@
 package io.fedcat.cli.worker;
 
+import io.fedcat.workers.ingest.Forgetting;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.Text;
@@ -123,6 +124,14 @@ public final class IngestCommand extends StoreCommand {
 
     private void ingest(WorkerContext context, @Nullable StoredInput from, Supplier<Iterator<Map<String, ?>>> input) {
         Table now = now();
+        // Its loads have notes too.
+        if (forget != null
+                && now.sources().stream().allMatch(only -> only.kind() == SourceKind.FILES)
+                && !input.get().hasNext()) {
+            new Forgetting(context, null).forget(forget);
+            print(new Ingested("", 0), "Forgot '%s' of %s.".formatted(forget, now.name()));
+            return;
+        }
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
         ResumableIngest ingest =
                 new ResumableIngest(context, into, new ResumableIngest.Options(id, forget, from), startedAtNanos);

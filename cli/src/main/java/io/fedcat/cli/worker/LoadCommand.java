@@ -56,7 +56,7 @@ public final class LoadCommand extends StoreCommand {
     @Option(
             names = "--copies",
             paramLabel = "skip|load",
-            description = "What to do with a new file that equals a loaded one beside it. Default: refuse it.")
+            description = "What to do with a new file that equals a loaded one. Default: refuse it.")
     Load.Copies equalFiles = Load.Copies.REFUSE;
 
     @Mixin

@@ -1,6 +1,7 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -60,7 +61,7 @@ final class BatchWriter implements AutoCloseable {
         if (table.source(source).kind() == SourceKind.LOG) {
             return append(batch, digests, table);
         }
-        insert(batch, digests);
+        insert(batch, digests, table.schema());
         return 0;
     }
 
@@ -73,17 +74,18 @@ final class BatchWriter implements AutoCloseable {
     }
 
     /** The note and the rows are one commit, so nothing is ever pending. */
-    private void insert(Batch batch, Digests digests) {
+    private void insert(Batch batch, Digests digests, Schema schema) {
         AtomicReference<HeldNote> next = new AtomicReference<>(held);
         new Ingester(context, source).insert(batch, token -> {
             IngestNote says = held.says();
             if (!postedInRowStore) {
                 // Only here, since staging has shown that the store is the right one.
                 Table table = catalog.table();
-                new Copies(context.stores(), table, table.source(source)).post(UUID.randomUUID(), says.beginning());
+                new Copies(context, table, table.source(source)).post(UUID.randomUUID(), says.beginning());
                 postedInRowStore = true;
             }
-            IngestNote done = says.withDone(digests)
+            IngestNote done = says.tracing(batch, schema)
+                    .withDone(digests)
                     .withTarget(says.wroteNothing() ? says.target().firstStagedUnder(token) : says.target());
             SetProgress change = held.note().change(done);
             next.set(held.after(change, done));
@@ -114,10 +116,10 @@ final class BatchWriter implements AutoCloseable {
         // The published ends, because a log's own could be past the positions that the batch gets in a copy of it.
         records.keySet().forEach(lane -> from.put(lane, target.lanes().end().get(lane)));
         held = held.set(held.says()
+                .tracing(batch, table.schema())
                 .withPending(new Pending(digests, writer.name(), id, laneCount, dealing, from, found, false)));
         if (!writer.equals(before)) {
-            new Copies(context.stores(), table, target)
-                    .post(writer.name(), held.says().beginning());
+            new Copies(context, table, target).post(writer.name(), held.says().beginning());
         }
         long rows = records.values().stream().mapToLong(List::size).sum();
         context.report(Step.NOTED, source, rows, "batch " + id);

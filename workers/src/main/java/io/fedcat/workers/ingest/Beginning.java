@@ -1,7 +1,6 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.codec.Omittable;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipped how many rows of the input came before the first batch
  * @param forgot whether the run first forgot an earlier note of the same id
  * @param digests of the first batch
- * @param path of the input, if it has one, from format level 14 on
+ * @param path of the input, if it has one, from format level 14 on. Refusals name it.
  */
 record Beginning(
         String id,
@@ -23,9 +22,4 @@ record Beginning(
         @Omittable boolean forgot,
         Digests digests,
         Samples samples,
-        @Omittable @Nullable String path) {
-    /** Whether its input was that one, lay in it or held it. */
-    boolean isFrom(Path other) {
-        return path != null && ((path + "/").startsWith(other + "/") || (other + "/").startsWith(path + "/"));
-    }
-}
+        @Omittable @Nullable String path) {}

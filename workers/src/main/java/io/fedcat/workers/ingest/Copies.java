@@ -1,25 +1,32 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.client.Blocking;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.NamePlates;
+import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The copies that unfinished ingests keep on their store's board. A restore of the catalog loses the notes that are newer than its
  * backup, while a log keeps their rows, and an export brings a row store's back. A table that is dropped loses all its notes too.
  */
-record Copies(Stores stores, Table table, Source source) {
+record Copies(WorkerContext context, Table table, Source source) {
     /** The table goes by its name, since one that is created again has another id, and may show the same records. */
     record Copy(CatalogId catalogId, TableName table, long tableId, UUID writer, Beginning beginning) {
         String name() {
@@ -32,25 +39,42 @@ record Copies(Stores stores, Table table, Source source) {
         board().post(copy.name(), Json.write(copy));
     }
 
-    /** Those of this table. */
+    /** Those of this table, and of the earlier ones of its name whose rows it may have. */
     List<Copy> read() {
+        // Only a log shows its rows to another table.
+        Stream<Copy> own =
+                copiesOn(board()).filter(copy -> source.kind() == SourceKind.LOG || copy.tableId() == table.id());
+        return Stream.concat(own, source.kind() == SourceKind.LOG ? Stream.empty() : ofLostNamesakes())
+                .toList();
+    }
+
+    /** A table that a restore has lost had a row store of its own here, whose rows an export brings into this one. */
+    private Stream<Copy> ofLostNamesakes() {
+        long restoredAt = Blocking.await(context.client().catalogTag()).restoredAt();
+        return table.editStore().stream()
+                .filter(home -> restoredAt > 0)
+                .flatMap(home -> context.stores().files(table, home).namePlates().all().stream())
+                .map(NamePlates.Plate::tableId)
+                .filter(id -> id != table.id() && id < restoredAt)
+                .flatMap(id -> copiesOn(boardOf(id)).filter(copy -> copy.tableId() == id))
+                .filter(copy -> copy.beginning().restoredAt() != restoredAt);
+    }
+
+    private Stream<Copy> copiesOn(Board board) {
 
         Map<String, byte[]> notes;
         try {
-            notes = board().read();
+            notes = board.read();
         } catch (MissingDataException neverJoined) {
             // A log that has lost its board is refused before any append, with advice.
-            return List.of();
+            return Stream.empty();
         }
         return notes.entrySet().stream()
                 .filter(posted -> posted.getKey().startsWith(Board.INGEST_PREFIX))
                 .flatMap(posted ->
                         Note.parse(new String(posted.getValue(), StandardCharsets.UTF_8), Copy.class).stream())
                 .filter(copy -> copy.catalogId().equals(table.catalogId())
-                        && copy.table().equals(table.name()))
-                // Only a log shows its rows to another table.
-                .filter(copy -> source.kind() == SourceKind.LOG || copy.tableId() == table.id())
-                .toList();
+                        && copy.table().equals(table.name()));
     }
 
     List<Copy> of(String noteId) {
@@ -60,14 +84,26 @@ record Copies(Stores stores, Table table, Source source) {
     }
 
     void remove(List<Copy> copies) {
-        if (!copies.isEmpty()) {
-            board().remove(copies.stream().map(Copy::name).toList());
-        }
+        copies.stream()
+                .collect(Collectors.groupingBy(Copy::tableId, Collectors.mapping(Copy::name, Collectors.toList())))
+                .forEach((tableId, names) -> boardOf(tableId).remove(names));
     }
 
     private Board board() {
-        return source.kind() == SourceKind.LOG
-                ? stores.log(table, source).board()
-                : stores.rows(table, source).noticeBoard();
+        return boardOf(table.id());
+    }
+
+    private Board boardOf(long tableId) {
+        Stores stores = context.stores();
+        if (source.kind() == SourceKind.LOG) {
+            return stores.log(table, source).board();
+        }
+        Store rows = tableId == table.id()
+                ? stores.rows(table, source)
+                : stores.open(
+                        table.catalogId(),
+                        table.name(),
+                        new Retention.Departed(0, 0, tableId, source.name(), source.kind(), source.location()));
+        return rows.noticeBoard();
     }
 }

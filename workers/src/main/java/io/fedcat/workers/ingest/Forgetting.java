@@ -15,15 +15,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives up an unfinished ingest, at a user's word. The rows that it wrote stay, and it can write no more.
  *
- * @param source where to look for copies too, since a restore may have left nothing else
+ * @param source where to look for copies too, since a restore may have left nothing else. A table of files alone has none.
  */
-record Forgetting(WorkerContext context, String source) {
+public record Forgetting(WorkerContext context, @Nullable String source) {
     /** An id that names nothing is no error, so that the command can be repeated. */
-    void forget(String id) {
+    public void forget(String id) {
         IngestNotes notes = IngestNotes.read(context);
         Optional<HeldNote> held = notes.find(id).map(HeldNote::takeOver);
         Note note = held.map(HeldNote::note).orElse(notes.note(id));
@@ -40,7 +41,7 @@ record Forgetting(WorkerContext context, String source) {
         for (Source written : table.sources()) {
             if (written.kind() != SourceKind.FILES
                     && (written.name().equals(source) || written.name().equals(target))) {
-                Copies copies = new Copies(context.stores(), table, written);
+                Copies copies = new Copies(context, table, written);
                 List<Copies.Copy> posted = copies.of(id);
                 if (written.kind() == SourceKind.LOG) {
                     Set<UUID> writers = new HashSet<>();

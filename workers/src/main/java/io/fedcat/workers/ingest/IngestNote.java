@@ -1,6 +1,7 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.schema.Schema;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -10,28 +11,36 @@ import org.jspecify.annotations.Nullable;
  * @param done the input up to the last batch that is known to be written
  * @param pending the batch after that
  * @param doubt why nobody can tell any more which of its rows the table has
+ * @param traces of its rows, those of the pending batch included, if it began at format level 15 or later
  */
 record IngestNote(
         Beginning beginning,
         IngestTarget target,
         @Omittable @Nullable Digests done,
         @Omittable @Nullable Pending pending,
-        @Omittable @Nullable String doubt) {
+        @Omittable @Nullable String doubt,
+        @Omittable @Nullable RowTraces traces) {
+    /** Before this batch is done or pending. */
+    IngestNote tracing(Batch batch, Schema schema) {
+        return traces == null
+                ? this
+                : new IngestNote(beginning, target, done, pending, doubt, traces.with(batch, schema));
+    }
 
     IngestNote withTarget(IngestTarget next) {
-        return new IngestNote(beginning, next, done, pending, doubt);
+        return new IngestNote(beginning, next, done, pending, doubt, traces);
     }
 
     IngestNote withDone(Digests written) {
-        return new IngestNote(beginning, target, written, null, doubt);
+        return new IngestNote(beginning, target, written, null, doubt, traces);
     }
 
     IngestNote withPending(Pending next) {
-        return new IngestNote(beginning, target, done, next, doubt);
+        return new IngestNote(beginning, target, done, next, doubt, traces);
     }
 
     IngestNote withDoubt(String why) {
-        return new IngestNote(beginning, target, done, pending, why);
+        return new IngestNote(beginning, target, done, pending, why, traces);
     }
 
     /** Records which lanes have the pending batch. It stays pending only if some have it and some do not. */
@@ -40,7 +49,7 @@ record IngestNote(
         if (settled.from().isEmpty()) {
             return withDone(settled.digests());
         }
-        return new IngestNote(beginning, target, done, settled.found().isEmpty() ? null : settled, doubt);
+        return new IngestNote(beginning, target, done, settled.found().isEmpty() ? null : settled, doubt, traces);
     }
 
     /** The pending batch, unless it has been settled. */

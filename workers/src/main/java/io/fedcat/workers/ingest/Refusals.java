@@ -55,6 +55,28 @@ final class Refusals {
                 String.valueOf(done));
     }
 
+    /**
+     * The note is settled, and this input has some of its rows, though it begins with others.
+     *
+     * @param next the first batch that this input's own ingest has not written
+     */
+    static StoreException overlaps(IngestNote note, Batch found, Batch next) {
+        Beginning earlier = note.beginning();
+        return new StoreException(
+                ("an unfinished ingest of %s wrote up to row %d, and this input has some of those rows among its rows %d to %d."
+                                + " Take the rows that the table has out of this input, from row %d on, unless they are meant twice. Then run it with --forget %s%s")
+                        .formatted(
+                                earlier.path() == null ? "another input" : earlier.path(),
+                                note.lastRowTried(),
+                                found.firstNumber(),
+                                found.firstNumber() - 1 + found.rows().size(),
+                                next.firstNumber(),
+                                quoted(earlier.id()),
+                                next.before() > 0
+                                        ? ""
+                                        : ". If this is another input, give it a name of its own with --id NAME"));
+    }
+
     private static StoreException refusal(Beginning earlier, String what, String first, String skip) {
         // A run that forgot a note must not forget its own when it is repeated, so that takes a run with no input.
         String forget = earlier.forgot()

@@ -38,7 +38,7 @@ public final class ResumableIngest {
     /**
      * @param name of the note. Without one, the note is found by the input's first batch.
      * @param forget the id of a note to give up first
-     * @param stored the input, if it can be read twice. All of it is then searched for the rows of an unfinished ingest from its path.
+     * @param stored the input, if it can be read twice. All of it is then searched for the rows of unfinished ingests first.
      */
     public record Options(
             @Nullable String name,
@@ -91,16 +91,15 @@ public final class ResumableIngest {
             var unused = report.getAsBoolean();
             return;
         }
-        try (BatchWriter opened = new BatchWriter(
-                context,
-                source,
-                new Start(context, source, options, input, startedAtNanos).takeNote(options.forget()))) {
+        Start start = new Start(context, source, options, input, startedAtNanos);
+        try (BatchWriter opened = new BatchWriter(context, source, start.takeNote(options.forget()))) {
             writer = opened;
-            resume(input, opened);
+            Overlaps overlaps = start.overlaps();
+            resume(input, opened, overlaps);
             while (input.hasMore()) {
                 progress.accept(rowsDone);
                 input.advance();
-                write(input, opened);
+                write(input, opened, overlaps);
             }
             if (report.getAsBoolean()) {
                 end(opened.held());
@@ -136,7 +135,7 @@ public final class ResumableIngest {
     }
 
     /** Gets to the end of the first batch that the note does not have as done, or of the last one that it has. */
-    private void resume(Input input, BatchWriter batches) {
+    private void resume(Input input, BatchWriter batches, Overlaps overlaps) {
         IngestNote earlier = batches.held().says();
         Digests done = earlier.done();
         Pending pending = earlier.pending();
@@ -148,11 +147,20 @@ public final class ResumableIngest {
         rowsFound = rowsDone;
         resumable = true;
         if (pending != null || done == null) {
-            write(input, batches);
+            write(input, batches, overlaps);
         }
     }
 
-    private void write(Input input, BatchWriter batches) {
+    private void write(Input input, BatchWriter batches, Overlaps overlaps) {
+        try {
+            overlaps.requireNone(input.batch());
+        } catch (StoreException refusal) {
+            resumable = false;
+            if (batches.held().says().wroteNothing()) {
+                batches.held().note().remove();
+            }
+            throw refusal;
+        }
         rowsFound += batches.write(input.batch(), input.digests());
         rowsDone = input.digests().rows();
     }
@@ -164,7 +172,7 @@ public final class ResumableIngest {
     private void end(HeldNote held) {
         try {
             Table table = catalog.table();
-            Copies copies = new Copies(context.stores(), table, table.source(source));
+            Copies copies = new Copies(context, table, table.source(source));
             copies.remove(copies.of(held.id()));
         } catch (RuntimeException e) {
             warning =

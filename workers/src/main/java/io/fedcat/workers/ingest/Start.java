@@ -37,7 +37,7 @@ final class Start {
     private final Table table;
     private final Samples.Comparison comparison;
     private final Copies copies;
-    private Set<Samples> foundInInput = Set.of();
+    private final List<Overlaps.Earlier> others = new ArrayList<>();
 
     /** @param input with its first batch read */
     Start(WorkerContext context, String source, ResumableIngest.Options options, Input input, long startedAtNanos) {
@@ -49,7 +49,7 @@ final class Start {
         this.input = input;
         this.table = new TableClient(context).table();
         this.comparison = new Samples.Comparison(input.batch(), table.schema());
-        this.copies = new Copies(context.stores(), table, table.source(source));
+        this.copies = new Copies(context, table, table.source(source));
     }
 
     /**
@@ -69,11 +69,13 @@ final class Start {
                 .findFirst();
         HeldNote same = earlier.isEmpty() ? null : takeOver(earlier.get(), notes);
         if (same != null && !same.says().wroteNothing()) {
+            seekOthers(notes, copies.read());
             return same;
         }
-        foundInInput = searchInput(notes);
+
         // From here on the run always has a note, which its replacement would take over.
-        HeldNote own = begin(notes, same == null ? freeNote(notes) : same.note(), forget);
+        List<Copies.Copy> posted = copies.read();
+        HeldNote own = begin(notes, posted, same == null ? freeNote(notes) : same.note(), forget);
         for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held))) {
             try {
                 HeldNote settled = takeOver(similar, notes);
@@ -86,7 +88,82 @@ final class Start {
                 throw refusal;
             }
         }
+        seekOthers(notes, posted);
         return own;
+    }
+
+    /** It follows {@link #takeNote}. */
+    Overlaps overlaps() {
+        return new Overlaps(others, stored, table.schema());
+    }
+
+    private void seekOthers(IngestNotes notes, List<Copies.Copy> posted) {
+        Predicate<Beginning> isOther = earlier -> name == null && !earlier.named() && !isSame(earlier);
+        notes.all().stream()
+                .filter(held ->
+                        isOther.test(held.says().beginning()) && !held.says().wroteNothing())
+                .forEach(held -> others.add(new Noted(held)));
+        posted.stream()
+                .filter(copy -> isOther.test(copy.beginning()) && hasLostItsNote(copy, notes))
+                .forEach(copy -> others.add(new Copied(copy, notes)));
+    }
+
+    private final class Noted implements Overlaps.Earlier {
+        private final HeldNote held;
+
+        Noted(HeldNote held) {
+            this.held = held;
+        }
+
+        @Override
+        public boolean sharesARowWith(Overlaps.Rows rows) {
+            return rows.haveOneOf(held.says());
+        }
+
+        @Override
+        public List<Overlaps.Earlier> foundIn(Overlaps.Rows rows) {
+            IngestNotes now = IngestNotes.read(context);
+            List<Overlaps.Earlier> still = new ArrayList<>();
+            for (HeldNote left : abandoned(now, held.says().beginning()::equals)) {
+                HeldNote settled = takeOver(left, now);
+                if (rows.haveOneOf(settled.says())) {
+                    throw Refusals.overlaps(settled.says(), rows.batch(), input.batch());
+                }
+                still.add(new Noted(settled));
+            }
+            return still;
+        }
+    }
+
+    private final class Copied implements Overlaps.Earlier {
+        private final Copies.Copy copy;
+        private final IngestNotes notes;
+
+        Copied(Copies.Copy copy, IngestNotes notes) {
+            this.copy = copy;
+            this.notes = notes;
+        }
+
+        @Override
+        public boolean sharesARowWith(Overlaps.Rows rows) {
+            return rows.haveOneOf(copy.beginning());
+        }
+
+        @Override
+        public List<Overlaps.Earlier> foundIn(Overlaps.Rows rows) {
+            throw allInDoubt(copy, notes);
+        }
+    }
+
+    private boolean hasLostItsNote(Copies.Copy copy, IngestNotes notes) {
+        return copy.beginning().restoredAt() != notes.restoredAt() || copy.tableId() != table.id();
+    }
+
+    private StoreException allInDoubt(Copies.Copy copy, IngestNotes notes) {
+        Beginning earlier = copy.beginning();
+        showAllRowsOf(earlier.id(), source, null);
+        return Refusals.allInDoubt(
+                earlier, earlier.restoredAt() != notes.restoredAt() ? Refusals.RESTORED : Refusals.CREATED_AGAIN);
     }
 
     /** The copies count too, since a restore may have lost the note or brought back the one that was forgotten. */
@@ -104,27 +181,7 @@ final class Start {
     }
 
     private boolean isSimilar(Beginning earlier) {
-        return name == null
-                && !earlier.named()
-                && (foundInInput.contains(earlier.samples()) || comparison.isSimilarTo(earlier.samples()));
-    }
-
-    /** A path may hold a job's next rows, or the same ones in another order, as when a mended file has a new name. */
-    private Set<Samples> searchInput(IngestNotes notes) {
-        StoredInput whole = stored;
-        if (name != null || whole == null) {
-            return Set.of();
-        }
-        List<Samples> sought = Stream.concat(
-                        notes.all().stream()
-                                .map(HeldNote::says)
-                                .filter(says -> !says.wroteNothing())
-                                .map(IngestNote::beginning),
-                        copies.read().stream().map(Copies.Copy::beginning))
-                .filter(earlier -> !earlier.named() && !isSame(earlier) && earlier.isFrom(whole.path()))
-                .map(Beginning::samples)
-                .toList();
-        return sought.isEmpty() ? Set.of() : whole.sharingRows(sought, input.skipped(), table.schema());
+        return name == null && !earlier.named() && comparison.isSimilarTo(earlier.samples());
     }
 
     private HeldNote takeOver(HeldNote earlier, IngestNotes notes) {
@@ -145,7 +202,7 @@ final class Start {
         table.find(target).filter(log -> log.kind() == SourceKind.LOG).ifPresent(log -> {
             // A run that succeeded after the backup has left no copy, but its records must be published all the same.
             Set<UUID> writers = new HashSet<>(Set.of(pending == null ? UUID.randomUUID() : pending.writer()));
-            new Copies(context.stores(), table, log).of(id).forEach(copy -> writers.add(copy.writer()));
+            new Copies(context, table, log).of(id).forEach(copy -> writers.add(copy.writer()));
             TableLog targetLog = new TableLog(context, target);
             writers.forEach(writer -> targetLog.fenceAndPublish(writer, targetLog.writableLanes(table)));
         });
@@ -204,14 +261,11 @@ final class Start {
      *
      * @param note one that does not exist, or that of an earlier run which wrote nothing
      */
-    private HeldNote begin(IngestNotes notes, Note note, @Nullable String forgotten) {
+    private HeldNote begin(IngestNotes notes, List<Copies.Copy> posted, Note note, @Nullable String forgotten) {
         String id = note.id();
-        for (Copies.Copy copy : copies.read()) {
-            Beginning earlier = copy.beginning();
-            boolean restored = earlier.restoredAt() != notes.restoredAt();
-            if ((restored || copy.tableId() != table.id()) && (isSame(earlier) || isSimilar(earlier))) {
-                showAllRowsOf(earlier.id(), source, null);
-                throw Refusals.allInDoubt(earlier, restored ? Refusals.RESTORED : Refusals.CREATED_AGAIN);
+        for (Copies.Copy copy : posted) {
+            if (hasLostItsNote(copy, notes) && (isSame(copy.beginning()) || isSimilar(copy.beginning()))) {
+                throw allInDoubt(copy, notes);
             }
         }
         input.batch().requireFit(table.schema());
@@ -219,7 +273,8 @@ final class Start {
             makeRoom();
         }
         // An earlier release could neither read the path nor compare such samples.
-        boolean isLevel14 = new TableClient(context).level().has(FormatLevel.LEVEL_14);
+        FormatLevel level = new TableClient(context).level();
+        boolean isLevel14 = level.has(FormatLevel.LEVEL_14);
         Beginning beginning = new Beginning(
                 id,
                 name != null,
@@ -230,7 +285,12 @@ final class Start {
                 Samples.of(input.batch(), table.schema(), isLevel14 ? Samples.Spelling.FITTED : Samples.Spelling.GIVEN),
                 isLevel14 && stored != null ? stored.path().toString() : null);
         IngestNote says = new IngestNote(
-                beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
+                beginning,
+                new IngestTarget(source, table.schema().id(), 0),
+                null,
+                null,
+                null,
+                level.has(FormatLevel.LEVEL_15) ? RowTraces.NONE : null);
         return new HeldNote(note.begin(says, startedAtNanos), says);
     }
 

@@ -1,13 +1,10 @@
 package io.fedcat.workers.ingest;
 
-import io.fedcat.model.schema.Schema;
 import io.fedcat.workers.input.FileRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * An input that can be read once more.
@@ -19,20 +16,21 @@ public record StoredInput(Path path, Opener opener) {
         FileRows open() throws IOException;
     }
 
-    /** Those of the samples that have one of its rows, wherever that stands after the skipped ones. */
-    Set<Samples> sharingRows(Collection<Samples> all, long skipped, Schema schema) {
-        Set<Samples> found = new HashSet<>();
+    /** Reads it once more from this batch on, for as long as the reader asks for more. */
+    void readFrom(Batch first, Predicate<Batch> reader) {
         try (FileRows rows = opener.open()) {
-            for (long row = 0; row < skipped && rows.hasNext(); row++) {
+            for (long row = 1; row < first.firstNumber() && rows.hasNext(); row++) {
                 rows.next();
             }
-            for (Batches batches = new Batches(rows); !found.containsAll(all) && batches.hasNext(); ) {
-                Samples.Comparison comparison = new Samples.Comparison(new Batch(batches.next(), 0, 0), schema);
-                all.stream().filter(samples -> comparison.countOf(samples) > 0).forEach(found::add);
+            long before = first.before();
+            boolean wanted = true;
+            for (Batches batches = new Batches(rows); wanted && batches.hasNext(); ) {
+                Batch batch = new Batch(batches.next(), first.skipped(), before);
+                before += batch.rows().size();
+                wanted = reader.test(batch);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return found;
     }
 }

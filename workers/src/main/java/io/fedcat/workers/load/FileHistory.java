@@ -6,6 +6,7 @@ import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,9 @@ final class FileHistory {
     /** The surer likeness comes first, since equal files must each get an entry of their own. */
     private static final List<Function<KnownFile, String>> LIKENESSES =
             List.of(file -> file.byValues() + file.byNames(), KnownFile::byNames, KnownFile::byValues);
+
+    private static final List<Function<FileIdentity, String>> SAME_FILE =
+            List.of(FileIdentity::text, FileIdentity::node, FileIdentity::path);
 
     /**
      * @param whole the oldest first
@@ -68,6 +73,12 @@ final class FileHistory {
     private record Match(Entry entry, int sections) {}
 
     private final Set<Entry> entries = new LinkedHashSet<>();
+    /** Those of {@link HistoryPages}, which never change. */
+    private final Set<Entry> paged = new LinkedHashSet<>();
+
+    /** The digests of the files that this load counts as loaded, wholly. */
+    private final Set<String> loaded = new HashSet<>();
+
     private final Set<Entry> taken = new HashSet<>();
     private final Map<LoadedFile, Match> matches = new HashMap<>();
     private final @Nullable String again;
@@ -75,21 +86,41 @@ final class FileHistory {
     /** For each file of the input, as it would be known after each of its sections. */
     private final Map<LoadedFile, List<KnownFile>> input = new LinkedHashMap<>();
 
-    FileHistory(Says says, List<Section> sections, Schema schema, @Nullable String again) {
-        this.again = again;
+    /** @param older the files of the pages, the newest first */
+    FileHistory(Says says, Stream<KnownFile> older, List<Section> sections, Schema schema, Load.Options options) {
+        this.again = options.again();
         says.waiting().forEach(file -> entries.add(new Entry(State.WAITING, file, "")));
         says.whole().forEach(file -> entries.add(new Entry(State.WHOLE, file, "")));
         says.begun().forEach(file -> entries.add(new Entry(State.BEGUN, file.beginning(), file.place())));
         sections.forEach(section ->
                 input.computeIfAbsent(section.file(), file -> new ArrayList<>()).add(KnownFile.of(section, schema)));
+        Set<String> wanted = input.keySet().stream()
+                .map(this::wholeOf)
+                .flatMap(FileHistory::digestsOf)
+                .collect(Collectors.toSet());
+        older.filter(file -> digestsOf(file).anyMatch(wanted::contains))
+                .forEach(file -> paged.add(new Entry(State.WHOLE, file, "")));
+        entriesOf(State.WHOLE, true).flatMap(entry -> digestsOf(entry.file)).forEach(loaded::add);
         for (boolean counts : List.of(true, false)) {
             for (State state : State.values()) {
-                List<Entry> some = entries.stream()
-                        .filter(entry -> entry.state == state && entry.file.countsUnder(again) == counts)
+                matchSameFiles(entriesOf(state, counts)
+                        .filter(entry -> entry.file.identity() != null)
+                        .toList());
+            }
+            // Any equal file may finish an unfinished one, since that skips no row which the table lacks.
+            boolean skipsCopies = counts && options.copies() == Load.Copies.SKIP;
+            for (State state : State.values()) {
+                List<Entry> some = entriesOf(state, counts)
+                        .filter(entry -> state != State.WHOLE || skipsCopies || entry.file.identity() == null)
                         .toList();
                 LIKENESSES.forEach(likeness -> match(some, likeness));
             }
         }
+    }
+
+    /** Whether it, or a file that gives the same rows, is loaded. */
+    boolean equalsALoadedOne(LoadedFile file) {
+        return digestsOf(wholeOf(file)).anyMatch(loaded::contains);
     }
 
     /** How many of a file's sections are loaded. */
@@ -125,6 +156,11 @@ final class FileHistory {
         List<KnownFile> known = requireNonNull(input.get(file));
         Match earlier = matches.get(file);
         if (earlier != null) {
+            if (paged.contains(earlier.entry())
+                    && knows(file)
+                    && !earlier.entry().file.isOtherThan(wholeOf(file))) {
+                return;
+            }
             entries.remove(earlier.entry());
         }
         State state = done == 0 ? State.WAITING : done == known.size() ? State.WHOLE : State.BEGUN;
@@ -132,8 +168,12 @@ final class FileHistory {
         entries.add(new Entry(state, now.after(earlier == null ? null : earlier.entry().file, again), file.place()));
     }
 
-    /** The newest so many, with twice as many names among them. */
-    Says says(int most) {
+    Says says() {
+        return saysOf(entries, file -> file.withNewestNames(HistoryPages.MOST_NAMES));
+    }
+
+    /** As below format level 15: the newest so many, with twice as many names among them. */
+    Says newest(int most) {
         List<Entry> newest =
                 entries.stream().skip(Math.max(0, entries.size() - most)).toList();
         int names = IntStream.iterate(2 * most, each -> each / 2)
@@ -144,9 +184,13 @@ final class FileHistory {
                         <= 2L * most)
                 .findFirst()
                 .orElseThrow();
+        return saysOf(newest, file -> file.withNewestNames(names).withoutIdentity());
+    }
+
+    private static Says saysOf(Collection<Entry> entries, UnaryOperator<KnownFile> shortened) {
         Says says = new Says(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        for (Entry entry : newest) {
-            KnownFile file = entry.file.withNewestNames(names);
+        for (Entry entry : entries) {
+            KnownFile file = shortened.apply(entry.file);
             switch (entry.state) {
                 case WHOLE -> says.whole().add(file);
                 case BEGUN -> says.begun().add(new Begun(file, entry.place));
@@ -154,6 +198,22 @@ final class FileHistory {
             }
         }
         return says;
+    }
+
+    private static Stream<String> digestsOf(KnownFile file) {
+        return Stream.of("values " + file.byValues(), "names " + file.byNames());
+    }
+
+    private Stream<Entry> entriesOf(State state, boolean counts) {
+        return Stream.concat(entries.stream(), paged.stream())
+                .filter(entry -> entry.state == state && entry.file.countsUnder(again) == counts);
+    }
+
+    private void matchSameFiles(List<Entry> some) {
+        for (Function<FileIdentity, String> same : SAME_FILE) {
+            LIKENESSES.forEach(likeness ->
+                    match(some, file -> likeness.apply(file) + same.apply(requireNonNull(file.identity()))));
+        }
     }
 
     /** @param some entries of one state */

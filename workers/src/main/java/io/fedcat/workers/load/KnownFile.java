@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param byValues has the values that they gave, by column. It outlasts a directory's new spelling.
  * @param byNames has them as they were spelt. It outlasts a change of the columns.
  * @param again short digests of the names under which it was loaded again, the oldest first
+ * @param identity absent if it was noted below format level 15
  */
-record KnownFile(String byValues, String byNames, List<String> again) {
+record KnownFile(
+        String byValues,
+        String byNames,
+        List<String> again,
+        @Nullable FileIdentity identity) {
     private static final int DIGEST_LENGTH = 12;
     private static final int NAME_LENGTH = 7;
 
@@ -41,24 +46,27 @@ record KnownFile(String byValues, String byNames, List<String> again) {
                 .forEach((name, value) -> names.append('/')
                         .append(name)
                         .append(value.map("="::concat).orElse("")));
-        return new KnownFile(digestOf(values, DIGEST_LENGTH), digestOf(names, DIGEST_LENGTH), List.of());
+        return new KnownFile(
+                digestOf(values, DIGEST_LENGTH), digestOf(names, DIGEST_LENGTH), List.of(), file.identity());
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static KnownFile parse(String text) {
         List<String> words = List.of(text.split(" ", -1));
-        String digests = words.get(0);
+        String[] parts = words.get(0).split("@", 2);
+        String digests = parts[0];
         return new KnownFile(
                 digests.substring(0, DIGEST_LENGTH),
                 digests.substring(digests.length() - DIGEST_LENGTH),
-                words.subList(1, words.size()));
+                words.subList(1, words.size()),
+                parts.length == 1 ? null : FileIdentity.parse(parts[1]));
     }
 
-    /** A note has about 50 bytes for each. */
     @JsonValue
     String text() {
         return byValues
                 + (byNames.equals(byValues) ? "" : byNames)
+                + (identity == null ? "" : "@" + identity.text())
                 + again.stream().map(" "::concat).collect(joining());
     }
 
@@ -73,11 +81,21 @@ record KnownFile(String byValues, String byNames, List<String> again) {
         if (name != null) {
             names.add(digestOf(name, NAME_LENGTH));
         }
-        return new KnownFile(byValues, byNames, List.copyOf(names));
+        return new KnownFile(byValues, byNames, List.copyOf(names), identity);
     }
 
     KnownFile withNewestNames(int most) {
-        return new KnownFile(byValues, byNames, again.subList(Math.max(0, again.size() - most), again.size()));
+        return new KnownFile(
+                byValues, byNames, again.subList(Math.max(0, again.size() - most), again.size()), identity);
+    }
+
+    KnownFile withoutIdentity() {
+        return new KnownFile(byValues, byNames, again, null);
+    }
+
+    /** Whether it is known to be another file than that one, whatever their bytes. */
+    boolean isOtherThan(KnownFile other) {
+        return identity != null && other.identity != null && !identity.isSameFileAs(other.identity);
     }
 
     private static String digestOf(CharSequence text, int length) {

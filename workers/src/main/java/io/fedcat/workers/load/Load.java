@@ -2,8 +2,8 @@ package io.fedcat.workers.load;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
-import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -66,7 +66,7 @@ public final class Load {
         PARQUET
     }
 
-    /** What becomes of a new file that equals a loaded one, if the load names both. */
+    /** What becomes of a new file that equals a loaded one. */
     public enum Copies {
         REFUSE,
         SKIP,
@@ -234,10 +234,11 @@ public final class Load {
                             staged,
                             store.newFiles(turn.token(), Projection.all(table, Editor.homeOf(table)), staging.layout()),
                             files.originOf(0))));
-            SetProgress note = history.adding(sections);
+            List<Change> changes = new ArrayList<>(staged.isEmpty() ? List.of() : List.of(edit));
+            changes.addAll(history.adding(sections));
             String what = "a load of " + edit.rows() + " rows";
 
-            return turn.commit(staged.isEmpty() ? List.of(note) : List.of(edit, note), edit.rows(), what);
+            return turn.commit(changes, edit.rows(), what);
         }
     }
 

@@ -33,49 +33,69 @@ public final class LoadHistory {
     /** What the note said when a salvage gave files up. Nothing tells which of those loads still have their rows. */
     private static final String IN_DOUBT = ID + ":salvaged";
 
+    /** In one load, and below format level 15 in all. */
     static final int REMEMBERED = 20_000;
 
     /**
      * @param loaded the digests of a {@link SectionHistory}, the oldest first
      * @param unfinished the places of its files that are loaded only in part, by the digests of their last such sections
      * @param files a release that does not know these fails to read the note, and so loads nothing twice
+     * @param nextPage the number of the next of the {@link HistoryPages}, or 0 below format level 15. It keeps earlier releases out likewise.
      */
     record Says(
             List<String> loaded,
             Map<String, String> unfinished,
-            @Omittable FileHistory.@Nullable Says files) {}
+            @Omittable FileHistory.@Nullable Says files,
+            @Omittable int nextPage) {}
 
     private final Note note;
     private final Load.Options options;
     private final Schema schema;
     private final boolean notesFiles;
+    private final boolean hasPages;
+    private final HistoryPages pages;
     private final SectionHistory sections;
     private final FileHistory files;
     private final Map<LoadedFile, List<Section>> input;
 
-    /** Those that equal a file of the input which is known, and that are not known themselves. */
-    private final Map<LoadedFile, LoadedFile> copies = new LinkedHashMap<>();
+    /** The new files that equal a loaded one, each with what that one is called. */
+    private final Map<LoadedFile, String> copies = new LinkedHashMap<>();
 
     private LoadHistory(
-            Note note, Says says, boolean notesFiles, List<Section> all, Schema schema, Load.Options options) {
-        this.note = note;
+            String id,
+            ProgressList notes,
+            FormatLevel level,
+            WorkerContext context,
+            List<Section> all,
+            Schema schema,
+            Load.Options options) {
+        Says says =
+                notes.find(id).map(entry -> parse(entry, Says.class)).orElse(new Says(List.of(), Map.of(), null, 0));
+        this.note = Note.in(notes, id, context);
         this.options = options;
         this.schema = schema;
-        this.notesFiles = notesFiles;
+        this.notesFiles = says.files() != null || level.has(FormatLevel.LEVEL_14);
+        this.hasPages = says.nextPage() > 0 || level.has(FormatLevel.LEVEL_15);
+        this.pages = new HistoryPages(context, notes, Math.max(0, says.nextPage() - 1));
         this.sections = new SectionHistory(says.loaded(), says.unfinished(), all, schema, options.again());
         this.files = new FileHistory(
                 Objects.requireNonNullElse(says.files(), new FileHistory.Says(List.of(), List.of(), List.of())),
+                pages.files(),
                 all,
                 schema,
-                options.again());
+                options);
         this.input =
                 all.stream().collect(Collectors.groupingBy(Section::file, LinkedHashMap::new, Collectors.toList()));
         Map<String, LoadedFile> known = new HashMap<>();
         input.keySet().stream().filter(this::isKnown).forEach(file -> known.putIfAbsent(files.rowsOf(file), file));
         for (LoadedFile file : input.keySet()) {
             LoadedFile original = known.get(files.rowsOf(file));
-            if (original != null && !isKnown(file) && options.copies() != Load.Copies.LOAD) {
-                copies.put(file, original);
+            if ((original != null || files.equalsALoadedOne(file))
+                    && !isKnown(file)
+                    && options.copies() != Load.Copies.LOAD) {
+                copies.put(
+                        file,
+                        original == null ? "another file" : original.path().toString());
             }
         }
     }
@@ -85,9 +105,9 @@ public final class LoadHistory {
         ProgressList notes = catalog.progress();
         FormatLevel level = catalog.level();
         if (notes.find(IN_DOUBT).isPresent()) {
-            LoadHistory doubted = read(IN_DOUBT, notes, level, context, input, schema, options);
+            LoadHistory doubted = new LoadHistory(IN_DOUBT, notes, level, context, input, schema, options);
             doubted.input.keySet().stream()
-                    .filter(file -> doubted.doneOf(file) > 0)
+                    .filter(file -> doubted.doneOf(file) > 0 || doubted.copies.containsKey(file))
                     .findFirst()
                     .ifPresent(file -> {
                         throw ErrorCode.PROGRESS_CHANGED.exception(
@@ -95,7 +115,7 @@ public final class LoadHistory {
                                 file.path(), context.table(), IN_DOUBT);
                     });
         }
-        return read(ID, notes, level, context, input, schema, options);
+        return new LoadHistory(ID, notes, level, context, input, schema, options);
     }
 
     /** For the commit of a salvage that gives files up. */
@@ -106,21 +126,10 @@ public final class LoadHistory {
                 .map(says -> Note.in(notes, IN_DOUBT, context).change(says));
     }
 
-    private static LoadHistory read(
-            String id,
-            ProgressList notes,
-            FormatLevel level,
-            WorkerContext context,
-            List<Section> input,
-            Schema schema,
-            Load.Options options) {
-        Says says = notes.find(id)
-                .map(entry -> Note.parse(entry.note(), Says.class)
-                        .orElseThrow(() -> ErrorCode.PROGRESS_CHANGED.exception(
-                                "expected the note '%s' to list the files that were loaded; found another text", id)))
-                .orElse(new Says(List.of(), Map.of(), null));
-        boolean notesFiles = says.files() != null || level.has(FormatLevel.LEVEL_14);
-        return new LoadHistory(Note.in(notes, id, context), says, notesFiles, input, schema, options);
+    static <T> T parse(ProgressList.Entry entry, Class<T> type) {
+        return Note.parse(entry.note(), type)
+                .orElseThrow(() -> ErrorCode.PROGRESS_CHANGED.exception(
+                        "expected the note '%s' to list the files that were loaded; found another text", entry.id()));
     }
 
     /**
@@ -133,7 +142,7 @@ public final class LoadHistory {
             if (options.copies() == Load.Copies.REFUSE && copy.hasRows(schema)) {
                 throw ErrorCode.PROGRESS_CHANGED.exception(
                         "expected each new file to differ from the loaded ones; found that %s equals %s, and one of them was loaded before. Add --copies skip if it is a copy, or --copies load if its rows are meant once more",
-                        copy.path(), original.path());
+                        copy.path(), original);
             }
         });
         List<String> abandoned = new ArrayList<>(files.abandoned());
@@ -146,10 +155,14 @@ public final class LoadHistory {
                     "expected %s to begin as it did when its first rows were loaded; found it changed there, or gone. Undo that, or delete those rows and load the new file alone, with a new name after --again",
                     place.equals(LoadedFile.PIPE) ? "the input from a pipe" : place);
         });
-        return input.entrySet().stream()
+        List<Section> left = input.entrySet().stream()
                 .filter(file -> !copies.containsKey(file.getKey()))
                 .flatMap(file -> file.getValue().stream().skip(doneOf(file.getKey())))
                 .toList();
+        if (!left.isEmpty()) {
+            pages.requireRoom();
+        }
+        return left;
     }
 
     /**
@@ -157,11 +170,11 @@ public final class LoadHistory {
      *
      * @param added the first of those that are {@link #left}
      */
-    SetProgress adding(List<Section> added) {
+    List<SetProgress> adding(List<Section> added) {
         sections.giveUp(this::mayBeMended);
         if (!notesFiles) {
             added.forEach(sections::add);
-            return note.change(new Says(sections.loaded(REMEMBERED), sections.unfinished(), null));
+            return List.of(note.change(new Says(sections.loaded(REMEMBERED), sections.unfinished(), null, 0)));
         }
         files.giveUp(this::mayBeMended);
         Map<LoadedFile, Long> counts =
@@ -173,8 +186,20 @@ public final class LoadHistory {
             }
         }
         counts.keySet().forEach(sections::forgetBeginningOf);
-        FileHistory.Says says = files.says(REMEMBERED);
-        return note.change(new Says(sections.loaded(REMEMBERED - says.size()), sections.unfinished(), says));
+        if (!hasPages) {
+            FileHistory.Says says = files.newest(REMEMBERED);
+            return List.of(
+                    note.change(new Says(sections.loaded(REMEMBERED - says.size()), sections.unfinished(), says, 0)));
+        }
+        FileHistory.Says all = files.says();
+        List<KnownFile> whole = new ArrayList<>(all.whole());
+        List<SetProgress> changes = new ArrayList<>(pages.takeFrom(whole));
+        changes.add(note.change(new Says(
+                sections.loaded(REMEMBERED),
+                sections.unfinished(),
+                new FileHistory.Says(whole, all.begun(), all.waiting()),
+                pages.last() + 1)));
+        return changes;
     }
 
     /** Whether a new file of the input may be another version of the one that was there. A writer may give that a new name. */

@@ -61,6 +61,7 @@ final class LoadedFile {
     private final String place;
     private final long bytes;
     private final FileTime changedAt;
+    private final FileIdentity identity;
     private final Pieces pieces;
     private final List<String> ignored;
 
@@ -73,6 +74,7 @@ final class LoadedFile {
         this.place = place;
         this.bytes = naming(() -> Files.size(path));
         this.changedAt = naming(() -> Files.getLastModifiedTime(path));
+        this.identity = place.equals(PIPE) ? FileIdentity.OF_A_PIPE : naming(() -> FileIdentity.of(path));
         this.pieces = naming(() -> {
             if (format == null
                     ? FileFormat.byName(path).equals(Optional.of(FileFormat.CSV))
@@ -90,6 +92,10 @@ final class LoadedFile {
     /** Where a mended version of it would come from: its absolute path, or {@link #PIPE}. */
     String place() {
         return place;
+    }
+
+    FileIdentity identity() {
+        return identity;
     }
 
     Path path() {
