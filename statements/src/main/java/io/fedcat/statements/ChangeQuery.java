@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An UPDATE or a DELETE as a query. Each row has an origin, and then, for an UPDATE, a value for each column. */
 final class ChangeQuery {
@@ -69,7 +70,8 @@ final class ChangeQuery {
     }
 
     /** @param namesOf gives the names of a query's columns */
-    String select(Function<String, List<String>> namesOf) {
+    String select(SqlEngine engine, Function<String, List<String>> namesOf) {
+        Map<String, String> standIns = standIns(namesOf);
         String alias = statement.alias();
         Function<Column, String> old = column -> alias + "." + Sql.name(column.name());
         String items = OriginColumns.ALL.stream().map(old).collect(joining(", "));
@@ -84,14 +86,18 @@ final class ChangeQuery {
                                     filled.get(i).type()),
                             old);
         }
-        return "%s SELECT %s FROM %s AS %s%s%s"
+        String select = "%s SELECT %s FROM %s AS %s%s%s"
                 .formatted(
                         statement.with(),
                         items,
-                        target(namesOf),
+                        target(standIns),
                         alias,
                         clause(", %s", statement.others()),
                         clause(" WHERE (%s)", statement.where()));
+        String name = Words.of(alias).get(0).name();
+        List<String> hidden = Stream.concat(OriginColumns.ALL.stream().map(Column::name), standIns.keySet().stream())
+                .toList();
+        return mentions(name, ".", "*") ? engine.hidingFromStars(select, name, hidden) : select;
     }
 
     private String clause(String form, String sql) {
@@ -124,10 +130,10 @@ final class ChangeQuery {
     }
 
     /**
-     * The table with its origins. As a value, its alias must mean a row without them, and {@code namespace.name.column} must be found
+     * As a value, the table's alias must mean a row without its origin, and {@code namespace.name.column} must be found
      * although there is an alias. DuckDB looks for a column first, so a further column stands in for each, unless a real one has that name.
      */
-    private String target(Function<String, List<String>> namesOf) {
+    private Map<String, String> standIns(Function<String, List<String>> namesOf) {
         TableName table = statement.table();
         String alias = Words.of(statement.alias()).get(0).name();
         String row = schema.columns().stream()
@@ -147,6 +153,11 @@ final class ChangeQuery {
             namesOf.apply(statement.with() + " SELECT * FROM " + statement.others())
                     .forEach(standIns::remove);
         }
+        return standIns;
+    }
+
+    private String target(Map<String, String> standIns) {
+        TableName table = statement.table();
         return standIns.isEmpty()
                 ? SqlEngine.withOrigins(table)
                 : standIns.entrySet().stream()

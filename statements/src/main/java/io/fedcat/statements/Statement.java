@@ -8,9 +8,11 @@ import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -258,5 +260,17 @@ record Statement(
             }
         }
         return List.copyOf(named);
+    }
+
+    /** Those that it fills, and those whose name it has anywhere. */
+    List<Column> columnsNamed(Schema schema) {
+        Set<String> words = SqlToken.allOf(with + "\n" + afterTable).stream()
+                .map(token -> token.text().replace("\"", "").toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        filled(schema).stream(),
+                        schema.columns().stream()
+                                .filter(column -> words.contains(column.name().toLowerCase(Locale.ROOT))))
+                .toList();
     }
 }

@@ -119,7 +119,7 @@ public final class Statements {
         Schema schema = table.schema();
         String select = statement.kind() == Kind.INSERT
                 ? InsertQuery.of(statement, schema).selectGiven()
-                : new ChangeQuery(statement, schema).select(this::namesWithoutParameters);
+                : new ChangeQuery(statement, schema).select(engine, this::namesWithoutParameters);
         return new Prepared(engine.describe(select, cuts), targetOf(statement, table));
     }
 
@@ -157,7 +157,7 @@ public final class Statements {
 
     private Result execute(Run run) {
         Kind kind = run.statement().kind();
-        Editor editor = new Editor(contexts.apply(run.statement().table()));
+        Editor editor = new Editor(contexts.apply(run.statement().table()), run.statement()::columnsNamed);
         while (true) {
             try {
                 Editor.Saved saved = editor.apply(() -> kind == Kind.INSERT ? planInsert(run) : planChange(run));
@@ -200,14 +200,14 @@ public final class Statements {
         Statement statement = run.statement();
         List<String> parameters = run.parameters().get(0);
         // Which tables it names does not depend on their columns.
-        String draft = new ChangeQuery(statement, schemaOf(statement)).select(others -> List.of());
+        String draft = new ChangeQuery(statement, schemaOf(statement)).select(engine, others -> List.of());
         try (HeldCut held = cuts.take(engine.tablesOf(bound(draft, parameters)))) {
             CutSource one = CutSource.of(held.cut());
             Table table = held.cut().table(statement.table());
             Schema schema = table.schema();
             requireTarget(run, table);
             ChangeQuery query = new ChangeQuery(statement, schema);
-            String select = query.select(others -> namesOf(bound(others, parameters), one));
+            String select = query.select(engine, others -> namesOf(bound(others, parameters), one));
             engine.requireStatement(query.asStatement(), single(parameters), statement.table(), one);
             try (QueryResult rows = engine.query(bound(select, parameters), one)) {
                 run.onQuery().accept(rows);

@@ -22,6 +22,8 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,14 +195,87 @@ class GeneratedStatementsIT {
         statements.executeBatch(
                 "INSERT INTO n.t (p) VALUES (?)", List.of(List.of("'{\"a\": 3, \"b\": \"\\t\"}'")), saved -> {});
         Map.of(
-                        "UPDATE n.t SET p = {a: 1, c: 2}", "found 'c'",
-                        "UPDATE n.t SET p = '{\"c\": 2}'::json", "found 'c'",
-                        "UPDATE n.t SET u = (SELECT to_json(r) FROM (SELECT t.*) r)", "Write unnest(t)")
+                        "UPDATE n.t SET p = {a: 1, c: 2}",
+                        "found 'c'",
+                        "UPDATE n.t SET p = '{\"c\": 2}'::json",
+                        "found 'c'",
+                        "INSERT INTO n.t (l) SELECT l FROM n.t UNION ALL SELECT * FROM (SELECT s FROM n.t)",
+                        "Cast it yourself",
+                        "INSERT INTO n.t (l) SELECT l FROM n.t UNION ALL SELECT DISTINCT s FROM n.t",
+                        "Cast it yourself")
                 .forEach((sql, cause) ->
                         assertThatThrownBy(() -> statements.execute(sql)).hasMessageContaining(cause));
         assertThat(query("SELECT p.b FROM n.t ORDER BY p.a")).containsExactly(null, "café\n", "\t");
         statements.execute("UPDATE n.t SET u = (SELECT to_json(r) FROM (SELECT unnest(t)) r)");
         assertThat(query("SELECT DISTINCT len(json_keys(u)) FROM n.t")).containsExactly((long) COLUMNS.size());
+    }
+
+    @Test
+    void aStarOfTheChangedTableHasItsColumnsAlone() throws SQLException {
+        compare(FIRST_ROWS);
+        for (String subquery : List.of(
+                "SELECT t.*",
+                "SELECT 'é', \"T\" . /* * */ *, t::varchar",
+                "SELECT t.* EXCLUDE u",
+                "SELECT t.* EXCLUDE t.u",
+                "SELECT t.* EXCLUDE (u, d) REPLACE (id + 1 AS id)",
+                "SELECT t.* EXCEPT (u)",
+                "SELECT t.* EXCEPT (FROM n.t WHERE id = 1)",
+                "SELECT t.* RENAME (id AS k)",
+                "SELECT t.* LIKE '%n%'",
+                "SELECT COLUMNS(t.*)::varchar",
+                "SELECT t.* FROM (SELECT t.*) t",
+                "WITH t AS (SELECT t.*) SELECT t.* FROM t",
+                "SELECT t.* FROM n.t ORDER BY id LIMIT 1")) {
+            compare("UPDATE n.t SET u = (SELECT md5(r::varchar) FROM (%s) r)".formatted(subquery));
+        }
+        compare("DELETE FROM n.t x WHERE EXISTS (SELECT x.* INTERSECT FROM n.t WHERE id = 2)");
+        assertThat(query(ALL)).hasSize(2);
+    }
+
+    @Test
+    void jsonTextKeepsItsEscapesWhereDuckDbCastsItUnasked() throws IOException {
+        String json = "{\"a\": 1, \"b\": \"é'\\n\\u00e9\\ud83d\\ude00\\u0022\\\\n\\u005c\\\"\\/\\t\"}";
+        String text = "'" + json.replace("'", "''") + "'";
+        Path file = Files.writeString(dir.resolve("a.csv"), "s\n\"" + json.replace("\"", "\"\"") + "\"\n");
+        SoftAssertions softly = new SoftAssertions();
+        String union = "INSERT INTO n.t (p) SELECT p FROM n.t UNION ALL ";
+        for (String sql : List.of(
+                "UPDATE n.t SET u = 'é', p = coalesce(p, @)",
+                "UPDATE n.t SET p = coalesce(p, ?)",
+                "UPDATE n.t SET p = coalesce(p, $$" + json + "$$)",
+                "UPDATE n.t SET p = CASE WHEN id = 1 THEN @ ELSE p END",
+                "UPDATE n.t SET p = [p, @][2]",
+                "UPDATE n.t SET p = ifnull(p, @)",
+                "UPDATE n.t SET p = if(id = 1, @, p)",
+                "UPDATE n.t SET p = s WHERE s::json::struct(a int, b varchar) = s",
+                "INSERT INTO n.t (p) FROM (VALUES (NULL::struct(a int, b varchar)), (@))",
+                union + "SELECT @",
+                union + "SELECT t.s FROM n.t",
+                union + "SELECT (s || ' ')::varchar FROM n.t",
+                union + "SELECT CAST(s AS text) AS x FROM n.t",
+                union + "SELECT (s) || (' ') FROM n.t",
+                union + "SELECT [s][1] FROM n.t",
+                union + "SELECT s.trim() FROM n.t",
+                union + "SELECT max(s) FROM n.t",
+                union + "SELECT s FROM n.t GROUP BY s",
+                union + "SELECT CASE WHEN id = 1 THEN s END FROM n.t",
+                union + "BY NAME SELECT p FROM (SELECT s AS p FROM n.t)",
+                union + "SELECT s FROM '" + file + "'",
+                union + "SELECT c.s FROM read_csv('" + file + "', header = true) c")) {
+            statements.execute("DELETE FROM n.t");
+            statements.execute("INSERT INTO n.t (id, s) VALUES (1, %s)".formatted(text));
+            softly.assertThatCode(() -> statements.executeBatch(
+                            sql.replace("@", text),
+                            List.of(sql.contains("?") ? List.of(text) : List.of()),
+                            saved -> {}))
+                    .as(sql)
+                    .doesNotThrowAnyException();
+            softly.assertThat(query("SELECT p.b FROM n.t WHERE p IS NOT NULL"))
+                    .as(sql)
+                    .containsExactly("é'\né😀\"\\n\\\"/\t");
+        }
+        softly.assertAll();
     }
 
     @Test

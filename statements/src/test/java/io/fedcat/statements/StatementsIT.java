@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.verify.Verifier;
@@ -15,6 +16,8 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
@@ -31,6 +34,7 @@ import io.fedcat.workers.purge.Purge;
 import io.fedcat.workers.render.Renderer;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -42,8 +46,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -285,16 +291,70 @@ class StatementsIT {
                 "UPDATE port.loads SET kg = 1.5 WHERE id % 100 = 7",
                 "INSERT INTO port.loads (id, kg, seen) VALUES (300, 1.5, '2026-01-02 03:04:05Z')"
             })
-    void addedAndRenamedColumnsDoNotMakeAStatementRunAgain(String sql) throws SQLException {
+    void changesOfOtherColumnsDoNotMakeAStatementRunAgain(String sql) throws SQLException {
+        alter(
+                new SchemaEdit.Add("n", ColumnType.parse("int")),
+                new SchemaEdit.Add("fee", ColumnType.parse("decimal(9,2)")));
+        String fill = "UPDATE port.loads SET heat = 0.1, n = id, fee = 1.25, due = '01:02:03' WHERE id < 150";
+        statements.execute(fill);
+        inModel("ALTER TABLE port.loads ADD n int; ALTER TABLE port.loads ADD fee decimal(9,2); " + fill);
         AtomicInteger runs = new AtomicInteger();
         statements.execute(sql, query -> {
             assertThat(runs.incrementAndGet()).isOne();
             alter(new SchemaEdit.Add("extra", ColumnType.parse("long")), new SchemaEdit.Rename("heat", "warmth"));
+            alter(
+                    new SchemaEdit.Drop("status"),
+                    new SchemaEdit.Widen("warmth", ColumnType.parse("double")),
+                    new SchemaEdit.Widen("n", ColumnType.parse("long")),
+                    new SchemaEdit.Widen("fee", ColumnType.parse("decimal(30,2)")));
+            if (!sql.startsWith("UPDATE")) {
+                alter(new SchemaEdit.Remap("raw", "log", "other"));
+            }
         });
 
         inModel(sql);
         inModel("ALTER TABLE port.loads ADD extra bigint; ALTER TABLE port.loads RENAME heat TO warmth");
+        inModel("ALTER TABLE port.loads DROP status; ALTER TABLE port.loads ALTER warmth TYPE double");
         assertEqual(sql);
+    }
+
+    @Test
+    void aStatementFailsIfAColumnThatItNamesIsDroppedMeanwhile() {
+        assertThatThrownBy(() -> statements.execute(
+                        "DELETE FROM port.loads WHERE \"Heat\" IS NULL", query -> alter(new SchemaEdit.Drop("heat"))))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining("Heat");
+    }
+
+    /** A rival changes the row during each scan, unless the edit claim keeps it out. */
+    @Test
+    void aStatementWhoseScanLooksLikeAHangGetsALongerTurn() throws SQLException {
+        WorkerContext hasty = context().withPatience(Duration.ofSeconds(1));
+        Statements slow = new Statements(client, engine, table -> hasty.withClaimTtl(Duration.ofSeconds(3)));
+        String sql = "UPDATE port.loads SET kg = kg + 1 WHERE id = 1";
+        AtomicInteger runs = new AtomicInteger();
+        slow.execute(sql, query -> {
+            runs.incrementAndGet();
+            for (Patience scan = new Patience(Duration.ofSeconds(15));
+                    scan.pause();
+                    LockSupport.parkNanos(1_000_000_000)) {
+                if (CompletableFuture.supplyAsync(() -> runUnlessClaimed(sql)).join()) {
+                    return;
+                }
+            }
+        });
+        assertThat(runs).hasValue(3);
+        inModel(sql.replace("+ 1", "+ 3"));
+        assertEqual(sql);
+    }
+
+    private boolean runUnlessClaimed(String sql) {
+        Optional<Turn> free = Turn.tryTake(context(), "files", ClaimKind.EDIT, LaneSet.NONE);
+        free.ifPresent(turn -> {
+            turn.close();
+            statements.execute(sql);
+        });
+        return free.isPresent();
     }
 
     @Test

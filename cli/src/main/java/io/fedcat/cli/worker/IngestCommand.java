@@ -1,6 +1,5 @@
 package io.fedcat.cli.worker;
 
-import io.fedcat.workers.ingest.Forgetting;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.Text;
@@ -13,6 +12,7 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Batches;
+import io.fedcat.workers.ingest.Forgetting;
 import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.ingest.StoredInput;
 import io.fedcat.workers.input.FileFormat;

@@ -77,6 +77,11 @@ public final class EditTurn implements AutoCloseable {
         turn.noteProgress();
     }
 
+    /** See {@link Turn#cameBackTooLate}. */
+    boolean cameBackTooLate() {
+        return turn.cameBackTooLate();
+    }
+
     /** See {@link Turn#savedVersion}. */
     public long savedVersion() {
         return turn.savedVersion();

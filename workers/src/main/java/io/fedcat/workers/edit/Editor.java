@@ -5,6 +5,8 @@ import io.fedcat.model.change.Change;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.dead.DeadSet;
@@ -17,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -29,13 +32,23 @@ public final class Editor {
     private static final Set<ErrorCode> OVERTAKEN = EnumSet.of(
             ErrorCode.RANGE_CORRECTED, ErrorCode.SCHEMA_CHANGED, ErrorCode.BOUND_BEHIND, ErrorCode.SNAPSHOT_MOVED);
 
+    /** However long they take. A plan may outlast the patience by itself. */
+    private static final int LEAST_RETRIES = 4;
+
     /** @param version the first that shows the changes, or the one that was read if there are none */
     public record Saved(long version, long killed, long added) {}
 
     private final WorkerContext context;
+    private final Function<Schema, List<Column>> named;
 
     public Editor(WorkerContext context) {
+        this(context, Schema::columns);
+    }
+
+    /** @param named gives the columns that the plan sets or chooses its rows by. Others may change under it. */
+    public Editor(WorkerContext context, Function<Schema, List<Column>> named) {
         this.context = context;
+        this.named = named;
     }
 
     /**
@@ -54,6 +67,7 @@ public final class Editor {
         catalog.level().require(FormatLevel.LEVEL_12, "changing rows outside a row store");
         RowChanges changes = plan.get();
         Patience patience = null;
+        int retries = 0;
         while (!changes.isEmpty()) {
             KeyChanges keys = new KeyChanges(context.stores(), changes);
             try (EditTurn turn = EditTurn.await(context, changes.read())) {
@@ -65,13 +79,15 @@ public final class Editor {
                         return new Saved(turn.savedVersion(), changes.killed().size(), changes.addedRows());
                     }
                     ErrorCode code = refusal.get().code();
-                    if (!(OVERTAKEN.contains(code) || code == ErrorCode.CLAIM_ENDED) || !patience.pause()) {
+                    if (!(OVERTAKEN.contains(code) || code == ErrorCode.CLAIM_ENDED)
+                            || (!patience.pause() && retries >= LEAST_RETRIES)) {
                         throw new CatalogException(refusal.get());
                     }
+                    retries++;
                     changes = code == ErrorCode.RANGE_CORRECTED
                             ? ifUncorrected(changes, catalog.table()).orElseGet(plan)
                             : plan.get();
-                    if (code == ErrorCode.CLAIM_ENDED) {
+                    if (turn.cameBackTooLate() || code == ErrorCode.CLAIM_ENDED) {
                         break;
                     }
                     keys = new KeyChanges(context.stores(), changes);
@@ -105,7 +121,7 @@ public final class Editor {
         StagedEdit staged = turn.begin();
         Table table = staged.table();
         Table read = changes.read();
-        if (!LaterSchema.keepsRows(read, table) || table.restoredAt() != read.restoredAt()) {
+        if (!LaterSchema.keepsRows(changes, named, table) || table.restoredAt() != read.restoredAt()) {
             return Optional.of(new Problem(
                     ErrorCode.SCHEMA_CHANGED,
                     "expected %s to keep its schema; found that it keeps changing".formatted(table.name())));

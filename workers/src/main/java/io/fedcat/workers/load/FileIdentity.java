@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.temporal.ChronoField;
 
 /**
  * What tells a file from another with equal bytes. Two are the same file if either digest is equal.
@@ -25,7 +26,8 @@ record FileIdentity(String path, String node) {
         }
         FileTime written = Files.getLastModifiedTime(file);
         // The files of an archive share a time of whole seconds, and one may get the inode of another that was deleted.
-        Object unpacked = written.toInstant().getNano() == 0 ? Files.getAttribute(file, "unix:ctime") : "";
+        Object unpacked =
+                written.toInstant().get(ChronoField.NANO_OF_SECOND) == 0 ? Files.getAttribute(file, "unix:ctime") : "";
         return new FileIdentity(path, digestOf(Files.getAttribute(file, "unix:ino") + " " + written + " " + unpacked));
     }
 

@@ -59,11 +59,17 @@ final class StallWatch {
 
     /** Notes that the work has got as far as a commit, so that its silences were no hangs. */
     synchronized void reachedCommit() {
-        if (longestSilence >= limit) {
-            LONGER_LIMITS.put(work, 2 * longestSilence);
-        } else if (limit > usualLimit && 4 * longestSilence < limit) {
+        if (!cameBackTooLate() && limit > usualLimit && 4 * longestSilence < limit) {
             LONGER_LIMITS.compute(work, (key, longer) -> limit / 2 > usualLimit ? limit / 2 : null);
         }
+    }
+
+    /** Notes that the work has ended, and returns whether it had been given up. */
+    synchronized boolean cameBackTooLate() {
+        if (longestSilence >= limit) {
+            LONGER_LIMITS.put(work, 2 * longestSilence);
+        }
+        return longestSilence >= limit;
     }
 
     void stop() {

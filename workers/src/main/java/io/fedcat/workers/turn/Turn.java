@@ -125,6 +125,11 @@ public final class Turn implements AutoCloseable {
         Activity.ofThisThread().step();
     }
 
+    /** After work that shows no progress, returns whether it was taken for a hang. The claim is then gone, and the next turn may take longer. */
+    public boolean cameBackTooLate() {
+        return watch.cameBackTooLate();
+    }
+
     /** Keeps the claim between rounds, when no progress is due. */
     public void rest() {
         watch.watch(null);

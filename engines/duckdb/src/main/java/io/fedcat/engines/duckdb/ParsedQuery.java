@@ -131,8 +131,11 @@ record ParsedQuery(
 
     /** The query as DuckDB is to get it. The positions in its tree then no longer fit its text. */
     ParsedQuery withSchemas(Database database) {
-        return new ParsedQuery(
-                explain, schemas.writeInto(select, database), tables, readsRows, keepsOrder, tree, schemas);
+        return withSelect(schemas.writeInto(select, database));
+    }
+
+    ParsedQuery withSelect(String changed) {
+        return new ParsedQuery(explain, changed, tables, readsRows, keepsOrder, tree, schemas);
     }
 
     /** Whether it is a count of all the rows of one table, and nothing else. */

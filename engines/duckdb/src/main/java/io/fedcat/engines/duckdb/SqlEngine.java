@@ -9,9 +9,11 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Cover;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,7 +77,11 @@ public final class SqlEngine {
                     : query.tables().stream().map(held.cut()::table).toList();
             phases.end("cut");
             EarlyStop bet = new EarlyStop(query);
-            return new QueryResult(held, () -> plan(query, tables, null, phases, bet), phases, bet);
+            ParsedQuery run = forAWriter
+                    ? query.withSelect(
+                            overNoRows(query, tables, database -> JsonEscapes.keptIn(query.select(), database)))
+                    : query;
+            return new QueryResult(held, () -> plan(run, tables, null, phases, bet), phases, bet);
         } catch (RuntimeException e) {
             if (held != null) {
                 held.close();
@@ -130,6 +136,18 @@ public final class SqlEngine {
                 tables = query.tables().stream().map(held.cut()::table).toList();
             }
         }
+        List<Table> named = tables;
+        return overNoRows(query, named, database -> {
+            try {
+                return Description.of(database.prepare(query.text()), query, named);
+            } catch (SQLException e) {
+                throw database.explain(e);
+            }
+        });
+    }
+
+    /** Does some work in a DuckDB in which the query's tables are empty. */
+    private <T> T overNoRows(ParsedQuery query, List<Table> tables, Function<Database, T> work) {
         try (Database database = open(query.tree(), tables)) {
             // It needs no more than any query of these tables, so no earlier reach is too narrow.
             confine(database, tables, null);
@@ -138,11 +156,7 @@ public final class SqlEngine {
                     .formatted(
                             query.schemas().nameOf(table.name()),
                             TableView.noRows(query.schemas().columnsOf(table)))));
-            try {
-                return Description.of(database.prepare(query.text()), query, tables);
-            } catch (SQLException e) {
-                throw database.explain(e);
-            }
+            return work.apply(database);
         }
     }
 
@@ -154,6 +168,13 @@ public final class SqlEngine {
     public String withParameters(String sql, List<String> constants) {
         try (Database database = new Database(Instances.any(options))) {
             return Placeholders.fill(parse(database, sql), constants);
+        }
+    }
+
+    /** A query in which no {@code alias.*} of this table, of its outermost FROM, stands for these columns. */
+    public String hidingFromStars(String sql, String alias, Collection<String> columns) {
+        try (Database database = new Database(Instances.any(options))) {
+            return Stars.excluding(parse(database, sql), alias, columns);
         }
     }
 

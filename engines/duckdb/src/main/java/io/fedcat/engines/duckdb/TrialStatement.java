@@ -38,33 +38,5 @@ final class TrialStatement {
         tables.forEach(
                 table -> database.execute(Sql.createTable(schemas.nameOf(table.name()), schemas.columnsOf(table))));
         database.requireBinding(trial.text());
-        JsonNode statement = trial.tree().at(STATEMENT);
-        if (statement.path("table").isObject()) {
-            refuseStarOf(nameOf(statement.path("table")), statement);
-        }
-    }
-
-    /** In the query that runs for the statement, the star would stand for the row's origin too. */
-    private static void refuseStarOf(String alias, JsonNode node) {
-        String type = node.path("type").asText();
-        if (type.equals("STAR") && node.path("relation_name").asText().equalsIgnoreCase(alias)) {
-            throw new QueryException(
-                    "expected no %1$s.* of the table that is changed, which is not supported. Write unnest(%1$s)"
-                            .formatted(alias));
-        }
-        if (!(type.equals("SELECT_NODE") && has(node.path("from_table"), alias))) {
-            node.forEach(child -> refuseStarOf(alias, child));
-        }
-    }
-
-    private static boolean has(JsonNode from, String name) {
-        return from.path("type").asText().equals("JOIN")
-                ? has(from.path("left"), name) || has(from.path("right"), name)
-                : nameOf(from).equalsIgnoreCase(name);
-    }
-
-    private static String nameOf(JsonNode table) {
-        String alias = table.path("alias").asText();
-        return alias.isEmpty() ? Schemas.withoutOrigins(table.path("table_name").asText()) : alias;
     }
 }

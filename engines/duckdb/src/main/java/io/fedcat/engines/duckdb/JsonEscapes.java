@@ -1,0 +1,141 @@
+package io.fedcat.engines.duckdb;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.engines.duckdb.TextEdits.Span;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Where text meets a list, a struct or a map, as in {@code coalesce} or a UNION, DuckDB casts it unasked. That cast takes JSON, but only
+ * drops the backslash of an escape, so {@code \n} would be stored as {@code n}. The bound plan shows such casts, and each gets its text
+ * with those escapes undone.
+ */
+final class JsonEscapes {
+    private static final Set<String> NESTED = Set.of("LIST", "ARRAY", "STRUCT", "TUPLE", "MAP");
+    private static final String BEFORE = " list_transform([";
+    /** It has no backslash, which {@link ParsedQuery} would take amiss beside a Unicode space. */
+    private static final String AFTER = """
+            ], lambda v: CASE WHEN contains(v, '~') AND json_valid(v) THEN array_to_string(list_transform(
+                regexp_extract_all(v, '(?:~~u....|~~[bfnrt])+|~~.|[^~~]+'),
+                lambda p: CASE WHEN regexp_matches(p, '^~~[ubfnrt]')
+                    THEN regexp_replace(json_extract_string('"' || p || '"', '$'), '["~~]', '~~~0', 'g') ELSE p END), '')
+            ELSE v END)[1]\s""".replace("~", "' || chr(92) || '");
+
+    private final Database database;
+    private final JsonNode tree;
+    private final TextEdits edits;
+
+    private JsonEscapes(Database database, String select) {
+        this.database = database;
+        this.tree = ParsedQuery.treeOf(database, select);
+        this.edits = new TextEdits(select);
+    }
+
+    /** @param database has a stand-in for each of the query's tables */
+    static String keptIn(String select, Database database) {
+        JsonEscapes escapes = new JsonEscapes(database, select);
+        JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := false, skip_null := true)"
+                .formatted(Sql.string(NamedFiles.withStandIns(select, escapes.tree, database)))));
+        Set<Optional<Span>> asked = Trees.nodesOfType(escapes.tree, "OPERATOR_CAST").stream()
+                .filter(cast ->
+                        NESTED.contains(cast.at("/type_expr/type_name").asText().toUpperCase(Locale.ROOT)))
+                .map(Span::of)
+                .collect(Collectors.toSet());
+        Trees.nodesOfType(plan, "OPERATOR_CAST").stream()
+                .filter(cast ->
+                        parsesText(cast.at("/arguments/0"), cast.path("return_type")) && !asked.contains(Span.of(cast)))
+                .forEach(escapes::mend);
+        return escapes.edits.result();
+    }
+
+    private void mend(JsonNode cast) {
+        Span span = Span.of(cast).orElseThrow(JsonEscapes::refusal);
+        JsonNode written =
+                find(tree, span).filter(node -> isText(cast.at("/arguments/0"))).orElseThrow(JsonEscapes::refusal);
+        String kind = written.path("class").asText();
+        if (kind.equals("CONSTANT")) {
+            // Only a literal is cast in most places.
+            String text = written.at("/literal/text").asText();
+            if (text.contains("\\")) {
+                edits.replace(span, " " + Sql.string(database.text("SELECT" + BEFORE + edits.at(span) + AFTER)));
+            }
+            return;
+        }
+        if (kind.equals("STAR")) {
+            throw refusal();
+        }
+        boolean namesAColumn = kind.equals("COLUMN_REF")
+                && written.path("alias").asText().isEmpty()
+                && Trees.nodesOfType(tree, "SELECT_NODE").stream()
+                        .anyMatch(select ->
+                                select.path("select_list").valueStream().anyMatch(written::equals));
+        JsonNode names = written.path("column_names");
+        edits.insert(startOf(written, span), BEFORE);
+        edits.insert(
+                span.end(),
+                AFTER
+                        + (namesAColumn
+                                ? "AS " + Sql.name(names.get(names.size() - 1).asText()) + " "
+                                : ""));
+    }
+
+    /** The span of an operator that follows its operand lacks that, and the brackets around it. */
+    private int startOf(JsonNode expression, Span span) {
+        int start = expression.findValues("query_location").stream()
+                .filter(JsonNode::isInt)
+                .mapToInt(JsonNode::asInt)
+                .min()
+                .orElseThrow();
+        List<SqlToken> before = edits.tokensFrom(0).stream()
+                .filter(token -> token.end() <= span.end())
+                .toList();
+        int depth = 0;
+        for (int at = before.size() - 1; ; at--) {
+            SqlToken token = before.get(at);
+            depth += token.is(")") ? 1 : token.is("(") ? -1 : 0;
+            if (depth == 0 && token.start() <= start) {
+                return token.start();
+            }
+        }
+    }
+
+    private static Optional<JsonNode> find(JsonNode node, Span span) {
+        return node.has("class") && Span.of(node).equals(Optional.of(span))
+                ? Optional.of(node)
+                : node.valueStream()
+                        .flatMap(child -> find(child, span).stream())
+                        .findFirst();
+    }
+
+    private static boolean parsesText(JsonNode from, JsonNode to) {
+        if (!NESTED.contains(to.path("id").asText())) {
+            return false;
+        }
+        JsonNode fields = to.at("/type_info/child_types");
+        return isText(from)
+                || parsesText(from.at("/type_info/child_type"), to.at("/type_info/child_type"))
+                || from.at("/type_info/child_types")
+                        .valueStream()
+                        .anyMatch(field -> fields.valueStream()
+                                .filter(other -> other.path("first")
+                                        .asText()
+                                        .equalsIgnoreCase(field.path("first").asText()))
+                                .anyMatch(other -> parsesText(field.path("second"), other.path("second"))
+                                        && fields.valueStream().noneMatch(field::equals)));
+    }
+
+    /** The cast of the type JSON knows its escapes. */
+    private static boolean isText(JsonNode type) {
+        return type.path("id").asText().equals("VARCHAR")
+                && !type.at("/type_info/alias").asText().equals("JSON");
+    }
+
+    private static QueryException refusal() {
+        return new QueryException(
+                "expected a list, a struct or a map; found text, which DuckDB would here cast without JSON's escapes."
+                        + " Nothing was changed. Cast it yourself, as in tags::json::varchar[]");
+    }
+}
