@@ -14,6 +14,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.load.Load;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -245,6 +247,19 @@ class RepeatedInputsIT extends LoadedTables {
         assertThat(load(loaded, write("in/b.csv", "id\n2\n")).text()).startsWith("Loaded 1 row");
         assertThat(load(home.resolve("in")).text()).startsWith("Loaded 0 rows");
         assertThat(run("ingest", table, ingested).err()).contains("--skip 50000");
+        // That release kept the quotes too.
+        setNote("ingest-quoted", """
+                {"beginning":{"id":"ingest-quoted","restored_at":0,"digests":%1$s,"samples":{"columns":[1,2],"rows":[[1106253555,%3$s]]}},
+                "target":{"source":"log","schema_id":%2$s,"token":0},"done":%1$s}""".formatted(
+                digests,
+                client.cut(TableName.parse(table)).join().table().schema().id(),
+                hashOf(" \"Busan\"")));
+        assertThat(run(
+                                "ingest --forget ingest-c5079efcedfc6243009c6020d119dd8b",
+                                table,
+                                write("c.csv", "id, port\n0, \"Busan\"\n"))
+                        .err())
+                .contains("--forget ingest-quoted");
         assertThat(sql(COUNTS)).containsExactly("1,1");
     }
 
@@ -326,6 +341,12 @@ class RepeatedInputsIT extends LoadedTables {
 
     private WorkerContext context(Stores stores) {
         return WorkerContext.of(client, stores, TableName.parse(table), "load");
+    }
+
+    private static int hashOf(String text) {
+        CRC32C hash = new CRC32C();
+        hash.update(("=" + text).getBytes(StandardCharsets.UTF_8));
+        return (int) hash.getValue();
     }
 
     private void setNote(String id, String text) {

@@ -33,9 +33,7 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
         /** As its column gets it, so that a tool which mends one row may spell the others anew. */
         FITTED,
         /** As below format level 14. */
-        GIVEN,
-        /** As the releases of those levels read CSV with a space after each comma. */
-        SPACED
+        GIVEN
     }
 
     static Samples of(Batch batch, Schema schema, Spelling spelling) {
@@ -111,14 +109,11 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
 
     private static List<Integer> hashes(Map<String, ?> row, Map<String, Column> columns, Spelling spelling) {
         Map<Integer, Integer> byId = new HashMap<>();
-        boolean isFirst = true;
+
         for (Map.Entry<String, ?> field : row.entrySet()) {
             Column column = columns.get(field.getKey().toLowerCase(Locale.ROOT));
             Object value = field.getValue();
-            if (spelling == Spelling.SPACED && !isFirst) {
-                value = " " + (value instanceof String text ? text : "");
-            }
-            isFirst = false;
+
             if (column != null && value != null) {
                 CRC32C hash = new CRC32C();
                 hash.update(("=" + Input.textOf(spelling == Spelling.FITTED ? fitted(value, column) : value))

@@ -5,6 +5,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.input.SpacedRow;
 import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
@@ -76,7 +77,8 @@ final class Start {
         // From here on the run always has a note, which its replacement would take over.
         List<Copies.Copy> posted = copies.read();
         HeldNote own = begin(notes, posted, same == null ? freeNote(notes) : same.note(), forget);
-        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held))) {
+        IngestNotes seen = notes;
+        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held, seen))) {
             try {
                 HeldNote settled = takeOver(similar, notes);
                 if (!settled.says().wroteNothing()) {
@@ -180,8 +182,19 @@ final class Start {
                 : earlier.id().equals(name);
     }
 
-    private boolean isSimilar(Beginning earlier) {
-        return name == null && !earlier.named() && comparison.isSimilarTo(earlier.samples());
+    private boolean isSimilar(Beginning earlier, IngestNotes notes) {
+        return name == null
+                && !earlier.named()
+                && (comparison.isSimilarTo(earlier.samples()) || mayHaveReadItOtherwise(earlier, notes));
+    }
+
+    /** No hash of such a run says anything about this input. */
+    private boolean mayHaveReadItOtherwise(Beginning earlier, IngestNotes notes) {
+        return earlier.path() == null
+                && notes.find(earlier.id())
+                        .filter(held -> held.says().traces() != null)
+                        .isEmpty()
+                && input.batch().rows().stream().anyMatch(SpacedRow.class::isInstance);
     }
 
     private HeldNote takeOver(HeldNote earlier, IngestNotes notes) {
@@ -264,7 +277,7 @@ final class Start {
     private HeldNote begin(IngestNotes notes, List<Copies.Copy> posted, Note note, @Nullable String forgotten) {
         String id = note.id();
         for (Copies.Copy copy : posted) {
-            if (hasLostItsNote(copy, notes) && (isSame(copy.beginning()) || isSimilar(copy.beginning()))) {
+            if (hasLostItsNote(copy, notes) && (isSame(copy.beginning()) || isSimilar(copy.beginning(), notes))) {
                 throw allInDoubt(copy, notes);
             }
         }

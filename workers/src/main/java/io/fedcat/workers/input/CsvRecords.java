@@ -12,7 +12,6 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,7 +110,7 @@ public final class CsvRecords {
 
     Map<String, ?> byName() {
         List<String> names = header.names();
-        Map<String, @Nullable String> row = new LinkedHashMap<>();
+        Map<String, @Nullable Object> row = SpacedRow.newRow(header.isSpaced());
         for (int i = 0; i < names.size(); i++) {
             row.put(names.get(i), fields.get(i));
         }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -115,7 +114,8 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
         return given.isEmpty()
                 ? own
                 : own.map(row -> {
-                    Map<String, @Nullable Object> whole = new LinkedHashMap<>(row);
+                    Map<String, @Nullable Object> whole = SpacedRow.newRow(row instanceof SpacedRow);
+                    whole.putAll(row);
                     given.forEach((name, value) -> {
                         if (row.keySet().stream().noneMatch(name::equalsIgnoreCase)) {
                             whole.put(name, value);
