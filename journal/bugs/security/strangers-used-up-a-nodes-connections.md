@@ -15,4 +15,4 @@ The setting was also counted only after the handshake.
 
 **Cost.** A secured node leaves a sixteenth of its clients' files for connections that are closing. Connections in their handshake count towards the setting.
 
-**Still open.** Handshakes, parsing and cuts have no quota of processor time, socket buffers have no budget, and one principal can keep a SQL server starting runners. No fix of those was tried.
+**Still open.** Handshakes, parsing and cuts have no quota of processor time, and socket buffers have no budget. No fix of those was tried.

@@ -1,5 +1,10 @@
+import java.io.BufferedReader;
 import java.io.FileInputStream;
+import java.io.InputStreamReader;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.arrow.adbc.core.AdbcConnection;
 import org.apache.arrow.adbc.core.AdbcDatabase;
@@ -8,9 +13,13 @@ import org.apache.arrow.adbc.core.AdbcStatement;
 import org.apache.arrow.adbc.driver.flightsql.FlightSqlConnectionProperties;
 import org.apache.arrow.adbc.driver.flightsql.FlightSqlDriver;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
 
-/** Uses a SQL server through ADBC. Its arguments are the server's URL, the authority's file, a credential, and queries. */
+/** Uses a SQL server through ADBC. Its arguments are the server's URL, the authority's file, a credential, and queries. Without any query, it runs a statement for each line of its input: the SQL in Base64, and its parameters. */
 public class AdbcSession {
     public static void main(String[] arguments) throws Exception {
         Map<String, Object> settings = new HashMap<>();
@@ -18,9 +27,13 @@ public class AdbcSession {
         FlightSqlConnectionProperties.TLS_ROOT_CERTS.set(settings, new FileInputStream(arguments[1]));
         AdbcDriver.PARAM_USERNAME.set(settings, "anyone");
         AdbcDriver.PARAM_PASSWORD.set(settings, arguments[2]);
+        settings.put(FlightSqlConnectionProperties.RPC_CALL_HEADER_PREFIX + "fedcat-autocommit", "always");
         try (AdbcDatabase database = new FlightSqlDriver(new RootAllocator()).open(settings);
                 AdbcConnection connection = database.connect()) {
             print(connection.getObjects(AdbcConnection.GetObjectsDepth.ALL, null, null, null, null, null));
+            if (arguments.length == 3) {
+                new BufferedReader(new InputStreamReader(System.in)).lines().forEach(line -> System.out.println("outcome: " + update(connection, line.split(" "))));
+            }
             for (int query = 3; query < arguments.length; query++) {
                 try (AdbcStatement statement = connection.createStatement()) {
                     statement.setSqlQuery(arguments[query]);
@@ -31,6 +44,34 @@ public class AdbcSession {
             }
         }
         System.exit(0);
+    }
+
+    /** A parameter is a number, or a quote and text in Base64. */
+    private static String update(AdbcConnection connection, String[] words) {
+        List<FieldVector> parameters = new ArrayList<>();
+        RootAllocator memory = new RootAllocator();
+        for (int at = 1; at < words.length; at++) {
+            if (words[at].startsWith("'")) {
+                VarCharVector text = new VarCharVector("$" + at, memory);
+                text.setSafe(0, Base64.getDecoder().decode(words[at].substring(1)));
+                parameters.add(text);
+            } else {
+                BigIntVector number = new BigIntVector("$" + at, memory);
+                number.setSafe(0, Long.parseLong(words[at]));
+                parameters.add(number);
+            }
+        }
+        parameters.forEach(parameter -> parameter.setValueCount(1));
+        try (AdbcStatement statement = connection.createStatement()) {
+            statement.setSqlQuery(new String(Base64.getDecoder().decode(words[0]), "UTF-8"));
+            statement.prepare();
+            if (!parameters.isEmpty()) {
+                statement.bind(new VectorSchemaRoot(parameters));
+            }
+            return String.valueOf(statement.executeUpdate().getAffectedRows());
+        } catch (Exception e) {
+            return "refused: " + String.valueOf(e.getMessage()).replaceAll("\\R", " ");
+        }
     }
 
     private static void print(ArrowReader reader) throws Exception {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A command that runs until it is stopped, in a JVM of its own. */
 public final class FedcatProcess implements AutoCloseable {
@@ -16,6 +17,11 @@ public final class FedcatProcess implements AutoCloseable {
 
     /** @param line the command's words, between spaces */
     public FedcatProcess(LocalCluster cluster, String line, String... jvmFlags) throws IOException {
+        this(cluster, Map.of(), line, jvmFlags);
+    }
+
+    FedcatProcess(LocalCluster cluster, Map<String, String> variables, String line, String... jvmFlags)
+            throws IOException {
         log = Files.createTempFile(cluster.dir(), "command", ".log");
         List<String> flags =
                 new ArrayList<>(List.of("-XX:-UsePerfData", "-Djava.io.tmpdir=" + cluster.dir(), "-Dfedcat.log=INFO"));
@@ -24,6 +30,7 @@ public final class FedcatProcess implements AutoCloseable {
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().put("FEDCAT_URL", cluster.catalogUrl());
+        builder.environment().putAll(variables);
         process = builder.start();
         cluster.own(handle());
     }

@@ -3,6 +3,7 @@ package io.fedcat.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.CallOptions;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -78,17 +79,27 @@ final class ForgedParameter {
 
     /** As the operator. */
     static ManagedChannel connect(SqlServerProcess server) throws IOException {
+        return builderFor(server).intercept(asOperator(server)).build();
+    }
+
+    static ManagedChannel connectAsNobody(SqlServerProcess server) throws IOException {
+        return builderFor(server).build();
+    }
+
+    static ClientInterceptor asOperator(SqlServerProcess server) throws IOException {
         Metadata headers = new Metadata();
         headers.put(
                 Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
                 "Bearer " + Files.readString(server.credentialFile()).strip());
+        return MetadataUtils.newAttachHeadersInterceptor(headers);
+    }
+
+    private static NettyChannelBuilder builderFor(SqlServerProcess server) throws IOException {
         URI url = URI.create(server.url());
         return NettyChannelBuilder.forAddress(url.getHost(), url.getPort())
                 .sslContext(GrpcSslContexts.forClient()
                         .trustManager(server.authority().toFile())
-                        .build())
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .build();
+                        .build());
     }
 
     private static byte[] opening() {

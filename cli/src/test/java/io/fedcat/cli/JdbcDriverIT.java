@@ -23,10 +23,21 @@ import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Time;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.types.Types.MinorType;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
@@ -72,6 +83,71 @@ class JdbcDriverIT {
         assertThat(sentBy(A_NUMBER, statement -> statement.setDate(1, Date.valueOf("2024-03-05")), add, run))
                 .isEqualTo(sentBy(A_NUMBER, statement -> statement.setLong(1, 19787), add, run))
                 .isNotEqualTo(sentBy(A_NUMBER, statement -> statement.setLong(1, 19788), add, run));
+    }
+
+    /** So a server cannot refuse such batches either. */
+    @Test
+    void aBatchWithoutParametersLooksLikeAPlainUpdate() throws IOException, SQLException {
+        Program batch = other -> {
+            try (PreparedStatement statement = other.getConnection().prepareStatement("any")) {
+                statement.addBatch();
+                statement.addBatch();
+                statement.executeBatch();
+            }
+        };
+        Program plain = other -> {
+            try (Statement statement = other.getConnection().createStatement()) {
+                statement.executeUpdate("any");
+            }
+        };
+
+        assertThat(sentBy(List.of(), batch))
+                .anyMatch(call -> call.startsWith("DoPut"))
+                .isEqualTo(sentBy(List.of(), plain));
+    }
+
+    /** A server chooses only the type that it announces. */
+    @Test
+    void underEveryTypeADateATimeAndAnIntLookAlike() throws IOException, SQLException {
+        Calendar utc = Calendar.getInstance(TimeZone.getTimeZone(ZoneOffset.UTC));
+        List<Program> setters = List.of(
+                statement -> statement.setInt(1, 1000),
+                statement -> statement.setDate(1, new Date(Duration.ofDays(1000).toMillis()), utc),
+                statement -> statement.setTime(1, new Time(1000), utc));
+        List<ArrowType> types = new ArrayList<>(List.of(new ArrowType.Decimal(38, 9, 128)));
+        Stream.of(
+                        MinorType.NULL,
+                        MinorType.BIT,
+                        MinorType.INT,
+                        MinorType.BIGINT,
+                        MinorType.FLOAT8,
+                        MinorType.VARCHAR,
+                        MinorType.VARBINARY,
+                        MinorType.DATEDAY,
+                        MinorType.DATEMILLI,
+                        MinorType.TIMEMILLI,
+                        MinorType.TIMEMICRO,
+                        MinorType.TIMESTAMPMILLI)
+                .forEach(type -> types.add(type.getType()));
+        int taken = 0;
+        for (ArrowType type : types) {
+            Set<List<String>> calls = new HashSet<>();
+            for (Program setter : setters) {
+                try {
+                    calls.add(sentBy(
+                            List.of(Field.nullable("$1", type)),
+                            setter,
+                            PreparedStatement::addBatch,
+                            PreparedStatement::executeBatch));
+                    taken++;
+                } catch (SQLException refusal) {
+                    assertThat(refusal.getMessage()).containsAnyOf("Binding", "NullVector");
+                    calls.add(List.of());
+                }
+            }
+            assertThat(calls).as("%s", type).hasSize(1);
+        }
+        assertThat(taken).isPositive();
     }
 
     private static List<String> sentBy(List<Field> parameters, Program... steps) throws IOException, SQLException {

@@ -15,6 +15,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,30 @@ class SqlServerFaultsLongIT {
             Signals.freeze(onlyRunnerOf(server).pid());
 
             assertThat(sql(server, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+        }
+    }
+
+    @Test
+    void aRunnerThatFreezesAsItStartsIsReplaced() throws IOException, InterruptedException {
+        try (SqlServerProcess server = serve("--query-timeout 90s")) {
+            ProcessHandle spare = onlyRunnerOf(server);
+            spare.destroyForcibly();
+            spare.onExit().join();
+            CompletableFuture<Run> query = CompletableFuture.supplyAsync(() -> sql(server, "SELECT 1 AS a"));
+
+            Optional<ProcessHandle> starting = Optional.empty();
+            while (starting.isEmpty()) {
+                starting = server.handle()
+                        .children()
+                        .filter(child -> child.info().commandLine().orElse("").contains("RunnerMain"))
+                        .min(Comparator.comparingLong(ProcessHandle::pid));
+            }
+            Signals.freeze(starting.get().pid());
+
+            assertThat(query)
+                    .succeedsWithin(Duration.ofSeconds(90))
+                    .extracting(Run::text)
+                    .isEqualTo("a\n1\n");
         }
     }
 

@@ -53,6 +53,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -415,6 +416,38 @@ class SqlServerIT {
         }
 
         assertThat(remote("--csv", "SELECT id FROM changing.agreed").text()).isEqualTo("id\n4711\n");
+    }
+
+    @Test
+    void aHandleStandsForItsCredentialOnlyOnItsOwnConnection() throws Exception {
+        ManagedChannel own = ForgedParameter.connectAsNobody(server);
+        ManagedChannel other = ForgedParameter.connectAsNobody(server);
+        try {
+            String handle = handleOfAQuery(own);
+            handleOfAQuery(other);
+            BiFunction<Channel, String, String> run = (channel, shown) ->
+                    call(channel, "GetFlightInfo", new byte[] {8, 2}, "CommandPreparedStatementQuery", shown);
+
+            assertThat(run.apply(own, handle)).contains("port.moves");
+            assertThatThrownBy(() -> run.apply(other, handle)).hasMessageContaining("UNAUTHENTICATED");
+            assertThatThrownBy(() -> run.apply(own, handle.replaceFirst("\n.*", "")))
+                    .hasMessageContaining("UNAUTHENTICATED");
+            assertThatThrownBy(() -> run.apply(own, handle.replace("\n", "\nAAAA")))
+                    .hasMessageContaining("UNAUTHENTICATED");
+        } finally {
+            own.shutdownNow();
+            other.shutdownNow();
+        }
+    }
+
+    private static String handleOfAQuery(Channel channel) throws IOException {
+        return call(
+                        ClientInterceptors.intercept(channel, ForgedParameter.asOperator(server)),
+                        "DoAction",
+                        field(1, "CreatePreparedStatement".getBytes(StandardCharsets.UTF_8)),
+                        "ActionCreatePreparedStatementRequest",
+                        "SELECT id FROM port.moves")
+                .replaceFirst("(?s).*?(\\{\".*?}\n[\\w+/=]+).*", "$1");
     }
 
     /** Sends a request whose second field is a message of Flight SQL with one text. */

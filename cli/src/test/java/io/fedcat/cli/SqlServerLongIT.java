@@ -9,8 +9,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.flight.arrow.ArrowMemory;
-import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.Signals;
 import io.fedcat.stores.Stores;
@@ -66,19 +64,8 @@ class SqlServerLongIT {
                 Stores stores = new Stores()) {
             new MovingTable(client, stores, dir, dir + "/files").step();
         }
-        Process adbc = new ProcessBuilder(
-                        Jvm.JAVA.toString(),
-                        ArrowMemory.JVM_OPTION,
-                        "-cp",
-                        StockEngine.classPathOf("adbc"),
-                        "src/test/resources/AdbcSession.java",
-                        server.url(),
-                        cluster.keyring().orElseThrow().authority().toString(),
-                        Files.readString(server.credentialFile()).strip(),
-                        "SELECT count(*) AS n, max(price) AS dearest FROM port.moves",
-                        "FROM read_text('/etc/hostname')")
-                .redirectErrorStream(true)
-                .start();
+        Process adbc = server.adbc(
+                "SELECT count(*) AS n, max(price) AS dearest FROM port.moves", "FROM read_text('/etc/hostname')");
         cluster.own(adbc.toHandle());
 
         assertThat(new String(adbc.getInputStream().readAllBytes(), UTF_8))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.security.Keyring;
@@ -16,6 +17,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -26,10 +29,15 @@ final class SqlServerProcess implements AutoCloseable {
     private final FedcatProcess process;
 
     SqlServerProcess(LocalCluster cluster, String options) throws IOException {
+        this(cluster, options, Map.of());
+    }
+
+    SqlServerProcess(LocalCluster cluster, String options, Map<String, String> variables) throws IOException {
         keyring = cluster.keyring().orElseThrow();
         SecurityConfig tls = keyring.certify("sql", Member.parse("sql" + port.number() + "@" + Port.HOST + ":1:2"));
         process = new FedcatProcess(
                 cluster,
+                variables,
                 "sql-server --listen %s:%s --query-threads 2 --timeout 1m --certificate %s --private-key %s %s %s"
                         .formatted(
                                 Port.HOST,
@@ -86,6 +94,21 @@ final class SqlServerProcess implements AutoCloseable {
         properties.putAll(settings);
         properties.put("tlsRootCerts", authority().toString());
         return DriverManager.getConnection(jdbcUrl(), properties);
+    }
+
+    /** See AdbcSession.java. */
+    Process adbc(String... queries) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Jvm.JAVA.toString(),
+                ArrowMemory.JVM_OPTION,
+                "-cp",
+                StockEngine.classPathOf("adbc"),
+                "src/test/resources/AdbcSession.java",
+                url(),
+                authority().toString(),
+                Files.readString(credentialFile()).strip()));
+        command.addAll(List.of(queries));
+        return new ProcessBuilder(command).redirectErrorStream(true).start();
     }
 
     @Override

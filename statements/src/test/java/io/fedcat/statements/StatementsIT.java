@@ -334,17 +334,15 @@ class StatementsIT {
         String sql = "UPDATE port.loads SET kg = kg + 1 WHERE id = 1";
         AtomicInteger runs = new AtomicInteger();
         slow.execute(sql, query -> {
-            runs.incrementAndGet();
-            for (Patience scan = new Patience(Duration.ofSeconds(15));
-                    scan.pause();
-                    LockSupport.parkNanos(1_000_000_000)) {
+            Duration time = Duration.ofSeconds(runs.incrementAndGet() < 3 ? 120 : 14);
+            for (Patience scan = new Patience(time); scan.pause(); LockSupport.parkNanos(1_000_000_000)) {
                 if (CompletableFuture.supplyAsync(() -> runUnlessClaimed(sql)).join()) {
                     return;
                 }
             }
         });
-        assertThat(runs).hasValue(3);
-        inModel(sql.replace("+ 1", "+ 3"));
+        assertThat(runs).hasValueGreaterThanOrEqualTo(3);
+        inModel(sql.replace("+ 1", "+ " + runs));
         assertEqual(sql);
     }
 

@@ -60,6 +60,11 @@ public final class StoreSettings {
         return new StoreSettings(new SettingsFile(file), null);
     }
 
+    /** For a process that is given its settings as it needs them. The supplier gives the same map until they change. */
+    public static StoreSettings following(Supplier<SortedMap<String, Map<String, String>>> byPrefix) {
+        return new StoreSettings(byPrefix, null);
+    }
+
     /** By prefix. It is the same object for as long as nothing changes. */
     Map<String, Map<String, String>> all() {
         return byPrefix.get();
@@ -67,18 +72,25 @@ public final class StoreSettings {
 
     /** Those of every prefix that ends where a part of the location does. A longer prefix wins. Hadoop's names for S3 fall back on the usual one. */
     public Map<String, String> at(Location location) {
-        Map<String, String> own = at(location.text());
-        return own.isEmpty() ? at(location.text().replaceFirst("^s3[an]:", "s3:")) : own;
+        Map<String, String> settings = new HashMap<>();
+        entriesFor(location).values().forEach(settings::putAll);
+        return settings;
     }
 
-    private Map<String, String> at(String location) {
-        Map<String, String> settings = new HashMap<>();
+    /** What {@link #at} is made of, by prefix. */
+    public SortedMap<String, Map<String, String>> entriesFor(Location location) {
+        SortedMap<String, Map<String, String>> own = entriesFor(location.text());
+        return own.isEmpty() ? entriesFor(location.text().replaceFirst("^s3[an]:", "s3:")) : own;
+    }
+
+    private SortedMap<String, Map<String, String>> entriesFor(String location) {
+        SortedMap<String, Map<String, String>> entries = new TreeMap<>();
         String text = location.replaceFirst("\\?.*", "") + "/";
         all().forEach((prefix, own) -> {
-            if (text.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
-                settings.putAll(own);
+            if (!own.isEmpty() && text.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
+                entries.put(prefix, own);
             }
         });
-        return settings;
+        return entries;
     }
 }

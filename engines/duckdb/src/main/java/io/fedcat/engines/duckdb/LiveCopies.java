@@ -142,7 +142,10 @@ record LiveCopies(Stores stores, TableScan scan) {
                             Projection.of(scan.table(), sourceOf(file), scan.columns()),
                             dropped,
                             bytes -> {
-                                Room room = new Room("live-" + UUID.randomUUID(), bytes);
+                                Room room = new Room(
+                                        "live-" + UUID.randomUUID(),
+                                        file.split().file().path(),
+                                        bytes);
                                 scanned.acquire(room).ifPresent(copy -> taken.put(room, copy));
                                 return Optional.ofNullable(taken.get(room)).map(LocalCopyCache.Copy::path);
                             })
@@ -168,8 +171,8 @@ record LiveCopies(Stores stores, TableScan scan) {
                 Set.copyOf(scan.columns()));
     }
 
-    /** A place in the {@link LocalCopyCache}, which no other process shares. */
-    private record Room(String name, long bytes) {}
+    /** A place in the {@link LocalCopyCache}, which no other process shares. It goes by the path of the file that is copied. */
+    private record Room(String name, String path, long bytes) {}
 
     private record Made(Room room, SlotKeeper slots) {}
 
@@ -221,7 +224,7 @@ record LiveCopies(Stores stores, TableScan scan) {
 
         Optional<LocalCopyCache.Copy> acquire(Room room) {
             return LocalCopyCache.ofThisProcess()
-                    .acquire(table, new DataFile(room.name + ".parquet", rows, room.bytes, Map.of()), room.name);
+                    .acquire(table, new DataFile(room.path, rows, room.bytes, Map.of()), room.name);
         }
 
         void giveUp() {

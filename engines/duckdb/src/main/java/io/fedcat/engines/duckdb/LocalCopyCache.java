@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +192,19 @@ final class LocalCopyCache {
         deleteIf(copy -> isOfTable.test(copy)
                 && copy.isUnusedFor(KEEP_REPLACED)
                 && now - copy.listedAt >= KEEP_REPLACED.toNanos());
+    }
+
+    /** The files of a table that have a copy. */
+    synchronized Set<String> pathsOf(long table) {
+        return copies.keySet().stream()
+                .filter(key -> key.table() == table)
+                .map(Key::path)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Those that a query is reading stay. */
+    synchronized void deleteCopiesOf(long table, Set<String> paths) {
+        deleteIf(copy -> copy.key.table() == table && paths.contains(copy.key.path()) && copy.users == 0);
     }
 
     /** Deletes what has long been unused. While the shared room is nearly full, it also gives up what it has beyond these bytes. */

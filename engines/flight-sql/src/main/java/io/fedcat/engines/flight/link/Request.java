@@ -20,6 +20,9 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     /** The server sets it if the call is to have only its {@link ThreadShare}. */
     public static final String CROWDED = "fedcat-crowded";
 
+    /** The server sets it to what a prepared statement's handle is to carry, for a driver that sends no credential with that. */
+    public static final String PASS = "fedcat-pass";
+
     public static final String USER_AGENT = "user-agent";
 
     /**

@@ -7,6 +7,7 @@ import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.model.error.ErrorCode;
+import java.util.Objects;
 import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.FlightProducer.CallContext;
@@ -19,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param catalog a client that shows the caller's own credential
  * @param version the retained version that the call asks for; null for the newest
  * @param autocommits whether the application has said that it expects each statement to be saved at once
+ * @param pass see {@link Request#PASS}
  */
 record Caller(
         FedcatClient catalog,
+        String credential,
         @Nullable Long version,
         JavaClient client,
         boolean crowded,
         boolean autocommits,
+        String pass,
         CallControl control)
         implements FlightServerMiddleware {
     static final FlightServerMiddleware.Key<Caller> KEY = FlightServerMiddleware.Key.of("fedcat-caller");
@@ -37,15 +41,22 @@ record Caller(
     static Caller of(FedcatClient catalog, CallHeaders headers) {
         return new Caller(
                 catalog,
+                requireNonNull(headers.get(Request.CREDENTIAL)),
                 versionIn(headers),
                 JavaClient.of(headers),
                 headers.containsKey(Request.CROWDED),
                 "always".equalsIgnoreCase(headers.get(Request.AUTOCOMMIT)),
+                Objects.requireNonNullElse(headers.get(Request.PASS), ""),
                 requireNonNull(CallControl.KEY.get()));
     }
 
     Caller autocommitting() {
-        return new Caller(catalog, version, client, crowded, true, control);
+        return new Caller(catalog, credential, version, client, crowded, true, pass, control);
+    }
+
+    @Override
+    public String toString() {
+        return "a caller";
     }
 
     boolean zoneBlind() {

@@ -1,5 +1,6 @@
 package io.fedcat.engines.flight.runner;
 
+import io.fedcat.engines.duckdb.CopyExpiry;
 import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.Prefetcher;
 import io.fedcat.engines.duckdb.QueryException;
@@ -14,6 +15,8 @@ import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.statements.Statements;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -42,8 +45,18 @@ final class Queries {
     private final Prefetcher prefetcher;
     private final BufferAllocator memory;
     private final Stores stores;
+    private final GrantedSettings settings;
+    private final CopyExpiry expiry;
 
-    Queries(SqlEngine alone, SqlEngine inACrowd, Prefetcher prefetcher, BufferAllocator memory, Stores stores) {
+    Queries(
+            SqlEngine alone,
+            SqlEngine inACrowd,
+            Prefetcher prefetcher,
+            BufferAllocator memory,
+            Stores stores,
+            GrantedSettings settings) {
+        this.settings = settings;
+        this.expiry = new CopyExpiry(stores);
         this.alone = alone;
         this.inACrowd = inACrowd;
         this.prefetcher = prefetcher;
@@ -55,13 +68,22 @@ final class Queries {
         return caller.crowded() ? inACrowd : alone;
     }
 
-    /** Refuses a cut that has a source outside the list, before any store is opened. */
     private CutSource cutsOf(Caller caller) {
-        CutSource cuts = caller.cuts();
+        expiry.startOnce(caller.catalog(), cutsOf(caller, CutSource.newest(caller.catalog())));
+        return cutsOf(caller, caller.cuts());
+    }
+
+    /** Refuses a cut that has a source outside the list, before any store is opened. */
+    private CutSource cutsOf(Caller caller, CutSource cuts) {
         return names -> {
             HeldCut held = cuts.take(names);
             try {
-                names.forEach(name -> stores.allowedLocations().admit(held.cut().table(name)));
+                for (TableName name : names) {
+                    Table table = held.cut().table(name);
+                    stores.allowedLocations().admit(table);
+                    settings.obtain(caller.credential(), table, held.cut().version());
+                    expiry.note(table);
+                }
                 return held;
             } catch (RuntimeException e) {
                 held.close();

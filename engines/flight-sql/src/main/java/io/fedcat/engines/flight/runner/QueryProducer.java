@@ -80,7 +80,8 @@ final class QueryProducer extends MetadataProducer {
         Description description = change == null ? describe(call, sql) : change.parameters();
         Statement statement = Statement.prepared(sql, description, change == null ? null : change.target());
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
-                        .setPreparedStatementHandle(statement.handle())
+                        .setPreparedStatementHandle(
+                                statement.handleWith(Caller.of(call).pass()))
                         .setDatasetSchema(bytesOf(preparedSchema(description.columns(), call)))
                         .setParameterSchema(bytesOf(
                                 Parameters.announce(description, Caller.of(call).client())))
@@ -111,7 +112,7 @@ final class QueryProducer extends MetadataProducer {
             answer(
                     client,
                     DoPutPreparedStatementResult.newBuilder()
-                            .setPreparedStatementHandle(bound.handle())
+                            .setPreparedStatementHandle(bound.handleWith(caller.pass()))
                             .build());
         };
     }

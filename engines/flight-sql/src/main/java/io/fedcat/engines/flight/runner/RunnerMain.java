@@ -57,6 +57,11 @@ import org.slf4j.LoggerFactory;
  * <p>Its arguments are its private directory and the server's socket. Its {@link Setup} comes on standard input.
  */
 public final class RunnerMain {
+    static {
+        // Before anything that takes time, since the server counts the silence from the start.
+        Heartbeat.start();
+    }
+
     /** Logging must be set up before several threads ask for it. */
     private static final Logger LOG = LoggerFactory.getLogger(RunnerMain.class);
 
@@ -73,10 +78,12 @@ public final class RunnerMain {
             while (links.size() < setup.calls()) {
                 links.add(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
             }
+            GrantedSettings settings =
+                    new GrantedSettings(new Link(SocketChannel.open(UnixDomainSocketAddress.of(arguments[1]))));
             ExecutorService threads = EngineThreads.newPool("sql-call");
-            threads.execute(orEnd(directory, Heartbeat::send));
+
             threads.execute(orEnd(directory, () -> {
-                ServerServiceDefinition flight = start(setup, threads);
+                ServerServiceDefinition flight = start(setup, settings, threads);
                 HeapTrimmer heap = new HeapTrimmer();
                 links.forEach(link -> threads.execute(orEnd(
                         directory, () -> serve(flight, link, work -> threads.execute(orEnd(directory, work)), heap))));
@@ -167,13 +174,15 @@ public final class RunnerMain {
         }
     }
 
-    private static ServerServiceDefinition start(Setup setup, ExecutorService threads) throws IOException {
+    private static ServerServiceDefinition start(Setup setup, GrantedSettings settings, ExecutorService threads)
+            throws IOException {
         // Each of these takes a good part of a second, mostly to unpack or to load code.
         CompletableFuture<ClientThreads> clientThreads =
                 CompletableFuture.supplyAsync(() -> new ClientThreads(1), threads);
         CompletableFuture<Void> libraries = CompletableFuture.runAsync(NativeLibraries::loadAll, threads);
         CompletableFuture<Void> fileStores = CompletableFuture.runAsync(RunnerMain::warmUpFileStores, threads);
-        Stores stores = new Stores(StoreSettings.ofThisProcess().confinedTo(AllowedLocations.of(setup.locations())));
+        Stores stores =
+                new Stores(StoreSettings.following(settings).confinedTo(AllowedLocations.of(setup.locations())));
         Sandbox sandbox = new Sandbox(setup.maxSpillMib());
         SqlEngine engine = new SqlEngine(stores, setup.perQuery(), sandbox);
         CompletableFuture<Void> warm = libraries.thenRunAsync(() -> warmUp(engine), threads);
@@ -184,7 +193,8 @@ public final class RunnerMain {
                         new SqlEngine(stores, setup.inACrowd(), sandbox),
                         new Prefetcher(stores),
                         results,
-                        stores),
+                        stores,
+                        settings),
                 results,
                 Duration.ofMillis(setup.queryTimeoutMs()));
         ServerServiceDefinition flight = ServerInterceptors.intercept(

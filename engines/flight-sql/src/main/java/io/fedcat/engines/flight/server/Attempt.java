@@ -36,7 +36,7 @@ final class Attempt {
     /** Where a call's messages go, and what it has been told in any attempt. */
     static final class Client {
         private final Reply reply;
-        private final String principal;
+        final String principal;
         private final LargeMessages largeMessages;
         private byte @Nullable [] columns;
         private @Nullable Long version;

@@ -61,6 +61,16 @@ final class Callers implements AutoCloseable {
                 loggingIn ? (secured ? credential : "anonymous") : null);
     }
 
+    /** A client that shows a credential, if the catalog accepts that. */
+    FedcatClient catalogAs(String credential) {
+        principalOf(credential, null);
+        return Optional.ofNullable(byCredential.getIfPresent(credential)).orElseThrow(Callers::noCredential);
+    }
+
+    Authenticated authenticate(String credential) {
+        return new Authenticated(credential, principalOf(credential, null), null);
+    }
+
     @Override
     public void close() {
         byCredential.invalidateAll();
@@ -106,10 +116,14 @@ final class Callers implements AutoCloseable {
             credential = header.group(1).equalsIgnoreCase("bearer") ? header.group(2) : passwordIn(header.group(2));
         }
         if (!CREDENTIAL.matcher(credential).matches()) {
-            throw ErrorCode.UNAUTHENTICATED.exception(
-                    "expected a credential; found none. Give an access key's secret or a JWT as the password, or as the token");
+            throw noCredential();
         }
         return credential;
+    }
+
+    static RuntimeException noCredential() {
+        return ErrorCode.UNAUTHENTICATED.exception(
+                "expected a credential; found none. Give an access key's secret or a JWT as the password, or as the token. If ADBC has connected anew, prepare its statement again");
     }
 
     private static String passwordIn(String basic) {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 
 /** Takes Flight's calls as raw bytes, authenticates them, and stops those that are cancelled or out of time. */
 final class Gateway implements AutoCloseable {
@@ -107,21 +108,50 @@ final class Gateway implements AutoCloseable {
     }
 
     private ServerCall.Listener<byte[]> startCall(ServerCall<byte[], byte[]> call, Metadata headers) {
+        Optional<String> preparer = Passes.of(call).lastPrincipal();
+        if (preparer.isEmpty() || headers.containsKey(Callers.AUTHORIZATION)) {
+            Optional<OpenCall> started = open(call, headers, () -> callers.authenticate(headers));
+            started.ifPresent(OpenCall::start);
+            return started.isPresent() ? started.get() : new ServerCall.Listener<>() {};
+        }
+        try {
+            // A share apart from the principal's own, since behind a proxy the call may be a stranger's.
+            return new CallWithAPass(
+                    call,
+                    admission.open("\0" + preparer.get()),
+                    credential -> open(call, headers, () -> callers.authenticate(credential)));
+        } catch (RuntimeException e) {
+            refuse(call, e);
+            return new ServerCall.Listener<>() {};
+        }
+    }
+
+    private Optional<OpenCall> open(
+            ServerCall<byte[], byte[]> call, Metadata headers, Supplier<Callers.Authenticated> whoIsIt) {
+        Map<String, String> passed = passedOn(headers);
         Callers.Authenticated caller;
         Admission.Share share;
         try {
-            caller = callers.authenticate(headers);
+            caller = whoIsIt.get();
             strangers.recognise(call);
+            if (!caller.credential().isEmpty()
+                    && List.of(DO_ACTION, DO_PUT)
+                            .contains(call.getMethodDescriptor().getBareMethodName())) {
+                passed.put(Request.PASS, Passes.of(call).issue(caller));
+            }
             share = admission.open(caller.principal());
         } catch (RuntimeException e) {
-            Ending refusal = Ending.of(e);
-            call.close(refusal.status(), refusal.trailers(false));
-            return new ServerCall.Listener<>() {};
+            refuse(call, e);
+            return Optional.empty();
         }
-        OpenCall started = new OpenCall(this, call, caller, passedOn(headers), share);
+        OpenCall started = new OpenCall(this, call, caller, passed, share);
         open.add(started);
-        started.start();
-        return started;
+        return Optional.of(started);
+    }
+
+    static void refuse(ServerCall<?, ?> call, RuntimeException why) {
+        Ending refusal = Ending.of(why);
+        call.close(refusal.status(), refusal.trailers(false));
     }
 
     private static Map<String, String> passedOn(Metadata headers) {

@@ -70,6 +70,11 @@ final class RawMessages {
                         && typeOf(first).equals(Statement.EXECUTE);
     }
 
+    /** What follows the handle of the prepared statement that a call's first message names, in its descriptor or its action. */
+    static String passIn(String method, byte[] first) {
+        return Statement.passIn(method.equals(Gateway.DO_PUT) ? field(first, 1, 2, 2, 1) : field(first, 2, 2, 1));
+    }
+
     /** The ticket of the one endpoint of the FlightInfo in a cancellation. The older action wraps its request in an Any. */
     static ByteString ticketToCancel(byte[] action) {
         return typeOf(action).equals(CANCEL) ? field(action, 2, 1, 3, 1, 1) : field(action, 2, 2, 1, 3, 1, 1);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Has a runner answer one call. Only the runner's own ending makes that call a success. */
 final class Relay {
 
+    private static final int MOST_SILENT_STARTS = 2;
+
     private final Runners runners;
     private final LargeMessages largeMessages;
     private final Reply reply;
@@ -23,6 +25,7 @@ final class Relay {
     private @Nullable Attempt working;
 
     private volatile boolean stopped;
+    private int silentStarts;
 
     Relay(Runners runners, LargeMessages largeMessages, Reply reply, TimeLimit timeLimit) {
         this.runners = runners;
@@ -90,7 +93,8 @@ final class Relay {
 
     private Optional<Ending> attempt(Attempt.Client client, String credential, Request request, boolean alone)
             throws IOException, InterruptedException {
-        Optional<Seat> taken = timeLimit.notCounting(() -> runners.take(credential, alone, () -> stopped));
+        Optional<Seat> taken =
+                timeLimit.notCounting(() -> runners.take(client.principal, credential, alone, () -> stopped));
         if (taken.isEmpty()) {
             return Optional.of(OpenCall.CANCELLED);
         }
@@ -111,9 +115,14 @@ final class Relay {
                 runners.noteSuccess(credential, request, attempt.age());
             }
             return ending;
+        } catch (IOException didNotStart) {
+            if (!seat.runner.fellSilent() || ++silentStarts > MOST_SILENT_STARTS) {
+                throw didNotStart;
+            }
         } finally {
             runners.leave(seat, spoilt);
         }
+        return attempt(client, credential, request, alone);
     }
 
     private synchronized boolean begin(Attempt attempt) {

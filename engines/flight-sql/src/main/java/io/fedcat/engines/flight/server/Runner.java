@@ -47,6 +47,9 @@ final class Runner {
     /** When it is to be killed, by who has asked for that. Guarded by this object's lock. */
     private final Map<Object, Long> deadlines = new HashMap<>();
 
+    /** Guarded by {@link #starting}. */
+    private boolean servesSecrets;
+
     private volatile boolean killed;
     private volatile boolean fellSilent;
     private volatile long residentMib;
@@ -83,6 +86,13 @@ final class Runner {
                     freeLinks.add(link);
                     link.readLength();
                     link.readEnding();
+                }
+                if (!servesSecrets) {
+                    Link link = new Link(listening.accept());
+                    servesSecrets = true;
+                    Thread thread = new Thread(() -> command.secrets().serve(link), "sql-secrets-" + process.pid());
+                    thread.setDaemon(true);
+                    thread.start();
                 }
             } catch (IOException e) {
                 kill();

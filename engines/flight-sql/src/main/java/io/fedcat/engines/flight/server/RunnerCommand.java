@@ -2,7 +2,6 @@ package io.fedcat.engines.flight.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.client.Credentials;
 import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
@@ -20,7 +19,11 @@ import java.util.regex.Pattern;
 
 /** How a runner's JVM is started, and how much memory it may have. */
 record RunnerCommand(
-        Function<CopySharing.Room, Setup> setup, CopiesDirectory copies, RecordedClasses classes, QueryLimits limits) {
+        Function<CopySharing.Room, Setup> setup,
+        CopiesDirectory copies,
+        RecordedClasses classes,
+        QueryLimits limits,
+        StoreSecrets secrets) {
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;
 
@@ -34,13 +37,10 @@ record RunnerCommand(
             "-D(?!com\\.sun\\.management).*|--add-opens.*|-XX:(TieredStopAtLevel|ActiveProcessorCount)=.*",
             Pattern.DOTALL);
 
-    /** The first three would bring all the server's options back. */
-    private static final List<String> WITHHELD_VARIABLES = List.of(
-            "JAVA_TOOL_OPTIONS",
-            "JDK_JAVA_OPTIONS",
-            "_JAVA_OPTIONS",
-            Credentials.CREDENTIAL,
-            Credentials.CREDENTIAL_FILE);
+    /** The variables that a runner gets: those of the system, and those by which the stores' own libraries find their way. */
+    private static final Pattern PASSED_VARIABLES = Pattern.compile(
+            "PATH|HOME|USER|LANG|LANGUAGE|TZ|TZDIR|JAVA_HOME|LOCPATH|LOCALE_ARCHIVE|GLIBC_TUNABLES|(?i:\\w+_proxy)"
+                    + "|(LC|LD|DYLD|MALLOC|SSL_CERT|AWS|GOOGLE|GCE|GCLOUD|CLOUDSDK|AZURE|IDENTITY|MSI|HADOOP)_\\w+|KRB5\\w+|PG(PASSFILE|SERVICEFILE|SYSCONFDIR)");
 
     long maxResidentMib() {
         return limits.perQuery().memoryMib() + OVERHEAD_MIB;
@@ -70,7 +70,10 @@ record RunnerCommand(
                         directory.toString(),
                         socket.toString())
                 .redirectError(Redirect.INHERIT);
-        WITHHELD_VARIABLES.forEach(builder.environment()::remove);
+        builder.environment()
+                .keySet()
+                .removeIf(
+                        name -> !PASSED_VARIABLES.matcher(name).matches() || StoreSecrets.AWS_KEYS.containsValue(name));
         byte[] line = (setup.apply(copies.room()).line() + "\n").getBytes(UTF_8);
         Process process = builder.start();
         try {
@@ -87,6 +90,8 @@ record RunnerCommand(
         List<String> options = new ArrayList<>();
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED.asMatchPredicate())
+                .filter(option ->
+                        StoreSecrets.AWS_KEYS.keySet().stream().noneMatch(key -> option.startsWith("-D" + key + "=")))
                 .forEach(options::add);
         options.addAll(classes.optionsFor(directory));
         options.addAll(List.of(

@@ -40,6 +40,7 @@ final class Runners implements AutoCloseable {
     }
 
     private static final class Member {
+        final String principal;
         final String credential;
         final Runner runner;
         final List<Seat> seats = new ArrayList<>();
@@ -49,8 +50,9 @@ final class Runners implements AutoCloseable {
         /** It is killed once its calls have ended. */
         boolean isRetired;
 
-        Member(String credential, Runner runner) {
-            this.credential = credential;
+        Member(Waiter first, Runner runner) {
+            this.principal = first.principal();
+            this.credential = first.credential();
             this.runner = runner;
         }
 
@@ -59,11 +61,12 @@ final class Runners implements AutoCloseable {
         }
     }
 
-    private record Waiter(String credential, boolean alone, Thread thread) {}
+    private record Waiter(String principal, String credential, boolean alone, Thread thread) {}
 
     private final RunnerCommand command;
     private final int slots;
     private final int crowd;
+    private final StartLimit starts;
 
     /** The oldest comes first. */
     private final Map<Runner, Member> members = new LinkedHashMap<>();
@@ -77,7 +80,8 @@ final class Runners implements AutoCloseable {
     private long calls;
     private boolean closed;
 
-    Runners(RunnerCommand command, int slots) throws IOException {
+    Runners(RunnerCommand command, int slots, StartLimit starts) throws IOException {
+        this.starts = starts;
         this.command = command;
         this.slots = slots;
         this.crowd = command.limits().threadShare().fromQueries();
@@ -97,9 +101,9 @@ final class Runners implements AutoCloseable {
      * @param alone whether the call needs a runner to itself, with all its memory
      * @return nothing if the call has ended meanwhile
      */
-    synchronized Optional<Seat> take(String credential, boolean alone, BooleanSupplier hasEnded)
+    synchronized Optional<Seat> take(String principal, String credential, boolean alone, BooleanSupplier hasEnded)
             throws IOException, InterruptedException {
-        Waiter waiter = new Waiter(credential, alone, Thread.currentThread());
+        Waiter waiter = new Waiter(principal, credential, alone, Thread.currentThread());
         waiting.add(waiter);
         try {
             while (!hasEnded.getAsBoolean()) {
@@ -110,8 +114,9 @@ final class Runners implements AutoCloseable {
                         .filter(other -> other.credential().equals(credential))
                         .toList();
                 Optional<Member> found = choose(waiter, line.size() == 1);
-                if (found.isEmpty() && lacksARunner(waiter, line) && makeRoom(waiter)) {
-                    found = add(credential);
+                if (found.isEmpty() && lacksARunner(waiter, line) && starts.allows(principal) && makeRoom(waiter)) {
+                    starts.count(principal);
+                    found = add(waiter);
                 }
                 if (found.isPresent()) {
                     return Optional.of(seatIn(found.get(), alone));
@@ -244,11 +249,12 @@ final class Runners implements AutoCloseable {
         return coming < alone + (alone < line.size() ? 1 : 0);
     }
 
-    /** Returns whether there is room for one more runner. If not, another credential's rehearsal has it, and must give way. */
+    /** Returns whether there is room for one more runner, at the cost of the principal that would have the most. If not, another credential's rehearsal has it, and must give way. */
     private boolean makeRoom(Waiter waiter) {
         members.values().stream()
                 .filter(member -> member.isIdle() && !suits(member, waiter))
-                .sorted(Comparator.comparingLong(member -> member.lastCall))
+                .sorted(Comparator.<Member>comparingLong(member -> -runnersOf(member.principal, waiter))
+                        .thenComparingLong(member -> member.lastCall))
                 .limit(Math.max(0, members.size() + 1 - slots))
                 .toList()
                 .forEach(this::dismiss);
@@ -262,11 +268,19 @@ final class Runners implements AutoCloseable {
         return false;
     }
 
+    private long runnersOf(String principal, Waiter gettingOne) {
+        return Stream.concat(
+                        members.values().stream().map(member -> member.principal), Stream.of(gettingOne.principal()))
+                .filter(principal::equals)
+                .count();
+    }
+
     /** Returns the new runner, unless it first rehearses. */
-    private Optional<Member> add(String credential) throws IOException {
+    private Optional<Member> add(Waiter waiter) throws IOException {
+        String credential = waiter.credential();
         habits.keySet().removeIf(each -> membersOf(each).findAny().isEmpty());
         Rehearsal rehearsal = habitsOf(credential).rehearsal;
-        Member member = new Member(credential, takeSpare());
+        Member member = new Member(waiter, takeSpare());
         members.put(member.runner, member);
         if (rehearsal.queries().isEmpty()) {
             return Optional.of(member);

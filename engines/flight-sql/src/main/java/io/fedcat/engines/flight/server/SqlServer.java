@@ -5,6 +5,7 @@ import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.StoreSettings;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -42,13 +43,20 @@ public final class SqlServer implements AutoCloseable {
             throws IOException {
         boolean catalogIsSecured = catalog.nodes().stream().allMatch(node -> "https".equals(node.getScheme()));
         requireNotExposed(listener, catalogIsSecured);
+        StoreSettings settings = StoreSettings.ofThisProcess().confinedTo(locations);
         copies = new CopiesDirectory(limits.maxQueries());
         classes = new RecordedClasses();
-        runners = new Runners(
-                new RunnerCommand(room -> setupOf(catalog, locations, limits, room), copies, classes, limits),
-                limits.maxQueries());
-        strangers = new StrangerLimiter();
         callers = new Callers(catalog, catalogIsSecured);
+        runners = new Runners(
+                new RunnerCommand(
+                        room -> setupOf(catalog, locations, limits, room),
+                        copies,
+                        classes,
+                        limits,
+                        new StoreSecrets(settings, callers)),
+                limits.maxQueries(),
+                catalogIsSecured ? StartLimit.forPrincipals(limits.maxQueries()) : StartLimit.none());
+        strangers = new StrangerLimiter();
         gateway = new Gateway(callers, strangers, new Admission(limits, catalogIsSecured), runners, limits.timeout());
         try {
             // An open port means a ready server.
@@ -109,6 +117,7 @@ public final class SqlServer implements AutoCloseable {
             NettyServerBuilder builder = NettyServerBuilder.forAddress(
                             new InetSocketAddress(listener.host(), listener.port()))
                     .addService(gateway.service())
+                    .addTransportFilter(Passes.FOR_EACH_CONNECTION)
                     .addStreamTracerFactory(Reply.RESETTABLE)
                     .maxInboundMessageSize(Request.MAX_BYTES)
                     .maxInboundMetadataSize(MAX_HEADER_BYTES)

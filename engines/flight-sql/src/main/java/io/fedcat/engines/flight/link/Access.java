@@ -1,0 +1,51 @@
+package io.fedcat.engines.flight.link;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a runner needs to reach the stores of one table. It asks for that on a link of its own.
+ *
+ * @param settings by prefix
+ * @param properties system properties
+ */
+public record Access(Map<String, Map<String, String>> settings, Map<String, String> properties) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** @param version of a cut in which the table has sources at these locations */
+    public record Wish(String credential, String table, long version, List<String> locations) {
+        public static Wish readFrom(Link link) throws IOException {
+            int length = link.readLength();
+            if (length < 0 || length > Request.MAX_BYTES) {
+                throw new IOException("expected the length of a request for access; found " + length);
+            }
+            return JSON.readValue(link.readMessage(length), Wish.class);
+        }
+
+        /** @throws io.grpc.StatusRuntimeException if the server refuses */
+        public Access askOn(Link link) throws IOException {
+            link.write(JSON.writeValueAsBytes(this));
+            int length = link.readLength();
+            if (length == Link.NO_MORE) {
+                throw link.readEnding().status().asRuntimeException();
+            }
+            return JSON.readValue(link.readMessage(length), Access.class);
+        }
+
+        @Override
+        public String toString() {
+            return "a request for the stores of " + table;
+        }
+    }
+
+    public void writeTo(Link link) throws IOException {
+        link.write(JSON.writeValueAsBytes(this));
+    }
+
+    @Override
+    public String toString() {
+        return "access to " + settings.keySet();
+    }
+}

@@ -1,0 +1,101 @@
+package io.fedcat.engines.flight.server;
+
+import io.fedcat.engines.flight.link.Access;
+import io.fedcat.engines.flight.link.Ending;
+import io.fedcat.engines.flight.link.Link;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.StoreSettings;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The server's access to the stores. A runner starts with none of it, and is given that of a location once the catalog has shown its caller a
+ * table that may have a source there.
+ */
+final class StoreSecrets {
+    /** AWS's library takes each from the system property, or else from the variable. */
+    static final Map<String, String> AWS_KEYS = Map.of(
+            "aws.accessKeyId", "AWS_ACCESS_KEY_ID",
+            "aws.secretAccessKey", "AWS_SECRET_ACCESS_KEY",
+            "aws.sessionToken", "AWS_SESSION_TOKEN");
+
+    /** Kafka and PostgreSQL can log in with those too, through a class that their settings name. */
+    private static final Pattern USES_AWS = Pattern.compile("(?i)^s3|aws|amazon");
+
+    private final StoreSettings settings;
+    private final Callers callers;
+
+    StoreSecrets(StoreSettings settings, Callers callers) {
+        this.settings = settings;
+        this.callers = callers;
+    }
+
+    /** Answers one runner until it ends. */
+    void serve(Link link) {
+        Set<String> proven = new HashSet<>();
+        try {
+            while (true) {
+                Access.Wish wish = Access.Wish.readFrom(link);
+                try {
+                    grant(wish, proven).writeTo(link);
+                } catch (RuntimeException refusal) {
+                    link.write(Ending.of(refusal));
+                }
+            }
+        } catch (IOException runnerIsGone) {
+            link.close();
+        }
+    }
+
+    private Access grant(Access.Wish wish, Set<String> proven) {
+        Access all = new Access(new HashMap<>(), new HashMap<>());
+        for (String location : wish.locations()) {
+            Map<String, Map<String, String>> own = settings.entriesFor(new Location(location));
+            Map<String, String> keys = !new Location(location).isLocal()
+                            && USES_AWS.matcher(new Location(location).scheme() + own.values())
+                                    .find()
+                    ? awsKeys()
+                    : Map.of();
+            if (!(own.isEmpty() && keys.isEmpty()) && !proven.contains(location)) {
+                requireSourceAt(location, wish);
+                proven.add(location);
+            }
+            all.settings().putAll(own);
+            all.properties().putAll(keys);
+        }
+        return all;
+    }
+
+    private void requireSourceAt(String location, Access.Wish wish) {
+        TableName name = TableName.parse(wish.table());
+        try (HeldCut held = CutSource.at(callers.catalogAs(wish.credential()), wish.version())
+                .take(List.of(name))) {
+            Table table = held.cut().table(name);
+            settings.locations().admit(table);
+            if (table.sources().stream().map(Source::location).noneMatch(location::equals)) {
+                throw ErrorCode.FORBIDDEN.exception("expected a location of %s; found another", name);
+            }
+        }
+    }
+
+    private static Map<String, String> awsKeys() {
+        boolean inProperties = System.getProperty("aws.accessKeyId") != null;
+        Map<String, String> keys = new HashMap<>();
+        AWS_KEYS.forEach((property, variable) -> Optional.ofNullable(
+                        inProperties ? System.getProperty(property) : System.getenv(variable))
+                .ifPresent(value -> keys.put(property, value)));
+        return keys;
+    }
+}
