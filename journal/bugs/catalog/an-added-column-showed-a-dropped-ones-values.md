@@ -1,14 +1,20 @@
 # An added column showed a dropped one's values
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: rows/40.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: rows/40.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
-**How it shows.** A column is dropped and added again: it gets the old key with no warning, so unpublished and later records of old producers show the dropped column's values in
-it, and hand-offs store them, though stores.md and tables.md promise a new key.
+**How it showed.** A column was dropped and added again. It got the old key with no warning, so unpublished and later records of old producers showed the dropped column's values in
+it, and hand-offs stored them.
 
-**Cause.** `MappingEditor.logField` avoids only the keys that columns have now, not those that they have had. This was read from the code.
+**Cause.** `MappingEditor.logField` avoided only the keys that columns had at that moment, and only in their plain form.
 
-**Fix.** None was tried. Remember the keys of dropped columns, from a new level on. Replay must decide as before.
+**Fix.** From level 15 on, a table remembers the keys of dropped and remapped columns in `AbandonedKeys`. An added column avoids those, and any key that a column reads or read through a format.
+The command names the new key. A log that is attached later must be given a mapping for such a column.
 
-**Test.** `harness/known-issues/rows/40-an-added-column-shows-a-dropped-ones-values.py`.
+**Test.** `SchemaChangeTest.anAddedColumnGetsNoKeyThatAnotherHasHad` and `aLogThatReturnsMustBeToldTheKeyOfAColumnThatWasAddedAgainMeanwhile`.
+
+**Cost.** 56 bytes of the table's budget for each such key, up to 32,768. Producers must send the new key, or the column must be remapped.
+
+**Limits.** Of a key that left below level 15, only a catalog with a backup has a trace. Debezium cannot send another key, so there a column keeps its name.
+An unpublished change from before the database's own drop then shows the old value, since the record does not say which column it means.

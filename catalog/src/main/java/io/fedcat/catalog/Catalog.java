@@ -6,6 +6,7 @@ import io.fedcat.catalog.history.HistoryArchive;
 import io.fedcat.catalog.history.Timeline;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.catalog.outcomes.Attempt;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
@@ -104,19 +105,17 @@ public final class Catalog implements CatalogView {
 
     private static Step decideOnce(State now, Command.Submit submit, Rights rights) {
         RequestKind kind = RequestKind.of(submit.request());
-        int fingerprint = fingerprintOf(submit.fingerprint(), submit.sender());
-        String principal = submit.sender().principal();
-        Answer settled = now.outcomes().answerById(kind, principal, submit.id(), fingerprint, now.clockMs());
+        Attempt attempt = attempt(now, submit.sender(), submit.id(), submit.fingerprint(), submit.digest());
+        Answer settled = now.outcomes().answerById(kind, attempt, now.clockMs());
         if (settled != null) {
             return new Step(new Catalog(now), settled, List.of());
         }
         Decision decision = Decision.of(now, submit.id(), submit.request(), rights);
+        // Whoever can guess a request can send it.
         Outcomes outcomes = now.outcomes()
                 .remember(
                         kind,
-                        principal,
-                        submit.id(),
-                        fingerprint,
+                        decision.lackedARight() ? attempt.keptPrivate() : attempt,
                         decision.outcome(),
                         now.clockMs(),
                         now.budgets().capacity(),
@@ -128,26 +127,23 @@ public final class Catalog implements CatalogView {
     }
 
     private static Step skip(State now, Command.Skip skip) {
-        int fingerprint = fingerprintOf(skip.fingerprint(), skip.sender());
-        String principal = skip.sender().principal();
-        Answer settled = now.outcomes().answerToSkipped(principal, skip.id(), fingerprint, now.clockMs());
+        Attempt attempt = attempt(
+                now, skip.sender(), skip.id(), skip.fingerprint(), skip.sender().isAnyone() ? 0 : Attempt.PRIVATE);
+        Answer settled = now.outcomes().answerToSkipped(attempt, now.clockMs());
         Outcome<?> refusal = Decision.skipped(now).outcome();
         Outcomes outcomes = now.outcomes()
-                .rememberSkipped(
-                        principal,
-                        skip.id(),
-                        fingerprint,
-                        refusal,
-                        now.clockMs(),
-                        now.budgets().capacity(),
-                        now.level());
+                .rememberSkipped(attempt, refusal, now.clockMs(), now.budgets().capacity(), now.level());
         return new Step(
                 new Catalog(now.with(outcomes)), settled == null ? new Answer.Decided(refusal) : settled, List.of());
     }
 
     /** The same request from another principal is no retry, and must not learn the first one's outcome. */
-    private static int fingerprintOf(int ofRequest, Identity sender) {
-        return ofRequest ^ sender.principal().hashCode();
+    private static Attempt attempt(State now, Identity sender, RequestId id, int fingerprint, long digest) {
+        return new Attempt(
+                sender.principal(),
+                id,
+                fingerprint ^ sender.principal().hashCode(),
+                now.level().has(FormatLevel.LEVEL_15) ? digest : 0);
     }
 
     @Override
@@ -168,9 +164,9 @@ public final class Catalog implements CatalogView {
         return state.version();
     }
 
-    /** Whether a request has been decided under this id. Applying another under the same id then changes nothing. */
-    public boolean remembers(RequestId id) {
-        return state.outcomes().contains(id);
+    /** Whether a request of this sender has been decided under this id. Its next under the same id then changes nothing. */
+    public boolean remembers(Identity sender, RequestId id) {
+        return state.outcomes().contains(sender.principal(), id);
     }
 
     @Override
@@ -180,7 +176,8 @@ public final class Catalog implements CatalogView {
                 state.clockMs(),
                 state.horizon().version(),
                 state.horizon().retentionMs(),
-                level());
+                level(),
+                state.restores().plainKeysThrough());
     }
 
     @Override

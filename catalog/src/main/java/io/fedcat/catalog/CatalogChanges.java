@@ -128,12 +128,21 @@ public final class CatalogChanges {
                 .number(clock.clockMs())
                 .number(clock.horizon())
                 .number(clock.retentionMs());
+        if (clock.level().has(FormatLevel.LEVEL_15)) {
+            out.number(clock.plainKeysThrough());
+        }
     }
 
     static Clock readClock(ByteReader in) {
         long first = in.number();
         FormatLevel level = first == LEVEL_FOLLOWS ? FormatLevel.of(in.number()) : FormatLevel.OLDEST;
         BrokenInvariant.unless(level.isSupported(), "a format level that this release supports", level);
-        return new Clock(first == LEVEL_FOLLOWS ? in.number() : first, in.number(), in.number(), in.number(), level);
+        return new Clock(
+                first == LEVEL_FOLLOWS ? in.number() : first,
+                in.number(),
+                in.number(),
+                in.number(),
+                level,
+                level.has(FormatLevel.LEVEL_15) ? in.number() : 0);
     }
 }

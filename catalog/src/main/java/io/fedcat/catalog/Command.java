@@ -1,10 +1,14 @@
 package io.fedcat.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
+import io.fedcat.model.codec.Digest;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.CatalogId;
 
 /** What the replicated log holds, one or many to an entry. Time is an input: replicas read it from here and from nowhere else. */
@@ -56,9 +60,26 @@ public sealed interface Command {
      * A client's request.
      *
      * @param fingerprint a hash of the request, which tells a retry from a second use of the id
+     * @param digest likewise between principals, so it is one that nobody can forge. It is 0 without security.
      */
-    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender)
-            implements Command {}
+    record Submit(long stampMs, RequestId id, int fingerprint, long digest, Request<?> request, Identity sender)
+            implements Command {
+        /** For a request that never had bytes. */
+        public Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender) {
+            this(
+                    stampMs,
+                    id,
+                    fingerprint,
+                    sender.isAnyone() ? 0 : Digest.of((id + " " + fingerprint).getBytes(UTF_8)),
+                    request,
+                    sender);
+        }
+
+        public static Submit of(long stampMs, Submission sent, Identity sender) {
+            long digest = sender.isAnyone() ? 0 : Digest.of(sent.bytes());
+            return new Submit(stampMs, sent.id(), sent.fingerprint(), digest, sent.request(), sender);
+        }
+    }
 
     /**
      * Stands in for a logged request that an operator has told the nodes to skip. The request is remembered as refused, so

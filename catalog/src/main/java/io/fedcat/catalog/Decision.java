@@ -66,6 +66,15 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         }
     }
 
+    /** Whether the sender asked for something that is not theirs. */
+    boolean lackedARight() {
+        if (outcome instanceof Outcome.Refused<?> refused) {
+            return refused.code() == ErrorCode.FORBIDDEN;
+        }
+        return outcome.orThrow() instanceof Receipt.Renewed renewed
+                && renewed.ended().stream().anyMatch(state.claims()::isLive);
+    }
+
     static Decision skipped(State state) {
         return refused(
                 state,

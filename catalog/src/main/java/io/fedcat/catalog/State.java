@@ -114,7 +114,9 @@ record State(
                         horizon,
                         outcomes,
                         access,
-                        restores,
+                        wanted.has(FormatLevel.LEVEL_15) && !level.has(FormatLevel.LEVEL_12)
+                                ? restores.withPlainKeysThrough(version())
+                                : restores,
                         budgets,
                         backups);
     }

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Grant;
@@ -371,7 +372,6 @@ class AccessTest {
         Commit commit = Commit.of("ana", f.alter(Fixture.add("note")));
         Answer first = send(ana, id, commit);
         TakePin take = new TakePin("p", null, "一".repeat(Limits.TEXT_LENGTH), Limits.TTL_MS);
-        assertRejected(send(eve, id, take), ErrorCode.ID_REUSED);
         RequestId idOfTake = new RequestId(f.now(), "take");
         send(eve, idOfTake, take);
 
@@ -418,6 +418,63 @@ class AccessTest {
     @ValueSource(strings = {"operator", "oidc:ana", "group:analysts", "", "a b"})
     void noKeyCanStandForTheOperatorOrAUserOfTheProvider(String principal) {
         assertThatThrownBy(() -> Secret.random().keyFor(principal)).isInstanceOf(CatalogException.class);
+    }
+
+    @Test
+    void noPrincipalCanUseUpTheIdOfAnother() {
+        Identity ana = principal("ana", ALTER, "tidewater");
+        Identity eve = principal("eve", READ, "other");
+        Identity bob = principal("bob", READ, "other");
+        RequestId id = new RequestId(f.now(), "nightly");
+        Commit commit = Commit.of("ana", f.alter(Fixture.add("note")));
+        TakePin take = new TakePin("p", null, "eve", TTL_MS);
+        Answer toEve = send(eve, id, take);
+        assertRefused(outcomeOf(send(bob, id, commit)), FORBIDDEN);
+
+        Answer first = send(ana, id, commit);
+
+        assertThat(first)
+                .isInstanceOfSatisfying(
+                        Answer.Decided.class, decided -> decided.outcome().orThrow());
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+        assertThat(send(ana, id, commit)).isEqualTo(first);
+        assertThat(send(eve, id, take)).isEqualTo(toEve);
+        assertRejected(send(ana, id, new TakePin("q", null, "ana", TTL_MS)), ErrorCode.ID_REUSED);
+        assertRejected(send(principal("ida", ALTER, "tidewater"), id, commit), ErrorCode.ID_REUSED);
+    }
+
+    @Test
+    void anIdThatAFloodHasPushedOutStopsOnlyTheSameRequestOfAnother() {
+        Identity ana = principal("ana", READ, "tidewater");
+        Identity eve = principal("eve", READ, "other");
+        RequestId id = new RequestId(f.now(), "nightly");
+        TakePin take = new TakePin("p", null, "一".repeat(Limits.TEXT_LENGTH), Limits.TTL_MS);
+        send(eve, id, take);
+        for (int i = 0; i < 25_000; i++) {
+            f.tick(1);
+            send(eve, new RequestId(f.now(), "renewal" + i), new RenewPin("p", TTL_MS));
+        }
+
+        assertThat(outcomeOf(send(ana, id, take))).isInstanceOf(Outcome.Unknown.class);
+        assertThat(outcomeOf(send(ana, id, new TakePin("q", null, "ana", TTL_MS))))
+                .isInstanceOf(Outcome.Saved.class);
+    }
+
+    @Test
+    void aRequestFromBeforeLevel15DoesNotApplyAgainUnderAnotherPrincipal() {
+        f.catalog = new Fixture(FormatLevel.LEVEL_14).catalog;
+        Identity ana = principal("ana", READ, "tidewater");
+        Identity eve = principal("eve", READ, "tidewater");
+        RequestId id = new RequestId(f.now(), "once");
+        TakePin take = new TakePin("p", null, "job", TTL_MS);
+        TakePin other = new TakePin("q", null, "job", TTL_MS);
+        send(ana, id, take);
+        assertRejected(send(eve, id, other), ErrorCode.ID_REUSED);
+
+        f.apply(new Command.Tick(0, 0, Fixture.RETENTION_MS).raisingTo(FormatLevel.LEVEL_15));
+
+        assertRejected(send(eve, id, take), ErrorCode.ID_REUSED);
+        assertThat(send(eve, id, other)).isInstanceOf(Answer.Decided.class);
     }
 
     private Identity principal(String name, Privilege privilege, String scope) {

@@ -15,10 +15,13 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.RecordBackup;
 import io.fedcat.model.request.ReleaseBackup;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,17 +62,18 @@ class NoticeTest {
         f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
         restoreAndLift();
 
-        f.refuse(NOTICE_NEEDED, f.alter(add("pallets")), "'pallets'");
+        f.refuse(NOTICE_NEEDED, f.alter(add("pallets"), keyedByName("pallets")), "'pallets'");
         f.refuse(NOTICE_NEEDED, f.alter(new SchemaEdit.Remap("fresh", "log", "weight")), "'weight'");
-        f.save(f.alter(add("pallets")).asNoticed());
-        f.refuse(NOTICE_NEEDED, f.alter(add("weight")));
+        f.save(f.alter(add("pallets"), keyedByName("pallets")).asNoticed());
+        f.refuse(NOTICE_NEEDED, f.alter(add("weight"), keyedByName("weight")));
+        f.save(f.alter(add("weight")));
     }
 
     @Test
     void soDoesOneThatChangesHandsWithinAnAlter() {
         backUp();
 
-        f.refuse(NOTICE_NEEDED, f.alter(drop("pallets"), add("pallets")));
+        f.refuse(NOTICE_NEEDED, f.alter(drop("pallets"), add("pallets"), keyedByName("pallets")));
         f.refuse(
                 NOTICE_NEEDED,
                 f.alter(
@@ -169,7 +173,15 @@ class NoticeTest {
     }
 
     private AttachSource attach(String name, String location) {
-        return new AttachSource(EVENTS, f.schemaId(), SourceSpec.log(name, location, 4));
+        return new AttachSource(
+                EVENTS,
+                f.schemaId(),
+                new SourceSpec(
+                        name, SourceKind.LOG, location, 4, LaneVector.EMPTY, null, 0, Map.of("pallets", "pallets")));
+    }
+
+    private static SchemaEdit keyedByName(String column) {
+        return new SchemaEdit.Remap(column, "log", column);
     }
 
     private static SchemaEdit drop(String column) {

@@ -42,6 +42,8 @@ class ReleasedRulesTest {
         "12, 1, 4269333243",
         "13, 0, 2490834303",
         "13, 1, 849165146",
+        "14, 0, 4294270709",
+        "14, 1, 4200038143",
     })
     void randomDefinitionsGiveTheSameAnswersAndSnapshots(int level, long seed, long digest) {
         assertThat(new RandomDefinitions(Catalog.empty(FormatLevel.of(level)), seed).digestOfTables(100))

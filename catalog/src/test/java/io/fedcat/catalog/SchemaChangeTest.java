@@ -371,6 +371,49 @@ class SchemaChangeTest {
         f.refuse(SCHEMA_CHANGED, new DropTable(EVENTS, rival.schemaId()));
     }
 
+    @Test
+    void anAddedColumnGetsNoKeyThatAnotherHasHad() {
+        f.save(f.alter(new SchemaEdit.Drop("pallets"), Fixture.add("pallets")));
+        f.save(f.alter(new SchemaEdit.Drop("weight")));
+        f.save(f.alter(new SchemaEdit.Remap("price", "log", "cost"), new SchemaEdit.Rename("price", "cost")));
+        f.save(f.alter(Fixture.add("a"), new SchemaEdit.Remap("a", "log", "json_text(meta)")));
+        f.save(f.alter(Fixture.add("b"), new SchemaEdit.Remap("b", "log", "json_text(tags)")));
+        f.save(f.alter(new SchemaEdit.Drop("b")));
+        f.outwaitRetention();
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        f.save(f.alter(
+                Fixture.add("weight"),
+                Fixture.add("price"),
+                Fixture.add("meta"),
+                Fixture.add("tags"),
+                Fixture.add("port")));
+
+        assertThat(f.table().source("log").mapping())
+                .extracting(Field::name)
+                .containsExactly(
+                        "id",
+                        "cost",
+                        "pallets_5",
+                        "json_text(meta)",
+                        "weight_8",
+                        "price_9",
+                        "meta_10",
+                        "tags_11",
+                        "port");
+    }
+
+    @Test
+    void aLogThatReturnsMustBeToldTheKeyOfAColumnThatWasAddedAgainMeanwhile() {
+        f.save(new DetachSource(Fixture.EVENTS, f.schemaId(), "log", true));
+        f.save(f.alter(new SchemaEdit.Drop("pallets"), Fixture.add("pallets")));
+
+        f.refuse(
+                ErrorCode.BAD_MAPPING,
+                new AttachSource(Fixture.EVENTS, f.schemaId(), SourceSpec.log("log", "/log", 4)),
+                "dropped column");
+    }
+
     private MarkChain marks(String source) {
         return f.table().source(source).marks();
     }

@@ -109,7 +109,7 @@ class NoticesIT {
     void aColumnDoesNotShowWhatWasSentForItsSuccessor() {
         BackedUpTable table = table(fromBackup, "reused");
 
-        assertThat(failedCheck(table)).contains("give a log's key to another column: add size");
+        assertThat(failedCheck(table)).contains("give a log's key to another column: remap size");
 
         table.run("backup accept TABLE --yes").text();
         table.run("schema drop-column TABLE size").text();
@@ -158,14 +158,17 @@ class NoticesIT {
 
     private static void useTheKeyAgain(BackedUpTable table, String option) {
         table.run("schema drop-column TABLE size").text();
-        table.run("schema add-column TABLE size long " + option).text();
+        table.run("schema add-column TABLE size long").text();
+        table.run("schema remap-column TABLE size log size " + option).text();
     }
 
     private static void attachTheLogAgainWithAReusedKey(BackedUpTable table) {
         table.move("log", "files");
         table.run("table detach TABLE log").text();
-        useTheKeyAgain(table, "");
-        String log = "{name: log, kind: log, lanes: 1, start: [1], location: '%s'}".formatted(table.place("log"));
+        table.run("schema drop-column TABLE size").text();
+        table.run("schema add-column TABLE size long").text();
+        String log = "{name: log, kind: log, mapping: {size: size}, lanes: 1, start: [1], location: '%s'}"
+                .formatted(table.place("log"));
         table.run("table attach TABLE -f", table.write("log.yaml", log)).text();
     }
 

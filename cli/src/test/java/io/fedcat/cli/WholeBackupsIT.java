@@ -257,6 +257,38 @@ class WholeBackupsIT {
         }
     }
 
+    @Test
+    void theBackupsOfAnEmptiedVoterInAnEmptyDirectoryCountOnlyOnceItIsConfirmed() throws IOException {
+        Path backups = dir.resolve("backups");
+        try (LocalCluster cluster =
+                cluster("original").nodes(3).backupDir(backups).start()) {
+            BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
+            awaitBackup(cluster, backups);
+            await().atMost(PATIENCE)
+                    .until(() -> cluster.nodes().stream()
+                            .allMatch(node -> Files.exists(node.dataDir().resolve("backup-dir"))));
+            cluster.nodes().forEach(LocalNode::kill);
+            cluster.node(0).wipe();
+            Files.move(backups, dir.resolve("away"));
+            cluster.start();
+            double protectedVersion = table.metric("fedcat_version");
+
+            table.ingest(0, 1);
+            awaitBackup(cluster, backups);
+            table.ingest(1, 2);
+            awaitBackup(cluster, backups);
+
+            assertThat(table.metric("fedcat_backup_version")).isLessThanOrEqualTo(protectedVersion);
+            await().atMost(PATIENCE)
+                    .until(() -> Files.readString(cluster.node(0).logFile()).contains("Collection is paused"));
+            assertThat(table.metric("fedcat_backups_failing")).isEqualTo(1);
+
+            Files.delete(backups.resolve(cluster.node(0).config().cluster() + ".unconfirmed"));
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backup_version") > protectedVersion);
+            await().atMost(PATIENCE).until(() -> table.metric("fedcat_backups_failing") == 0);
+        }
+    }
+
     private BackedUpTable withRowsInTheRowStore(LocalCluster cluster) {
         BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
         table.ingest(0, 3);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.client.transport.Call;
+import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
 import io.fedcat.client.transport.Tasks;
 import io.fedcat.client.transport.Transport;
@@ -12,6 +13,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
@@ -67,6 +69,8 @@ final class CutReader {
     private final CutThrottle throttle = new CutThrottle(System.nanoTime());
     private final Deque<Ask> waiting = new ArrayDeque<>(2);
     private final Deque<Request> inFlight = new ArrayDeque<>(2);
+    private PlainKeys plainKeys = new PlainKeys();
+    private boolean readingClock;
     private boolean pacing;
 
     /** Callers may ask for more cuts while they are handed one. Those cuts wait until the reply has been handled. */
@@ -114,7 +118,7 @@ final class CutReader {
     }
 
     private void sendNext() {
-        if (handlingReply || waiting.isEmpty()) {
+        if (handlingReply || readingClock || waiting.isEmpty()) {
             return;
         }
         long now = System.nanoTime();
@@ -223,6 +227,7 @@ final class CutReader {
             if (e.code() == ErrorCode.RESTORED && batch.stream().anyMatch(ask -> !ask.cut.isDone())) {
                 // The callers are told once. Their next cuts begin afresh.
                 held.clear();
+                plainKeys = new PlainKeys();
             }
             batch.forEach(ask -> ask.cut.completeExceptionally(e));
         }
@@ -268,13 +273,35 @@ final class CutReader {
         request.bases.forEach((name, base) -> {
             Table table = held.receive(in, base);
             if (table != null) {
-                found.put(name, table.afterRestore(caller.restoredAt()));
+                found.put(name, plainKeys.marked(table.afterRestore(caller.restoredAt())));
             }
         });
         request.forgotten.forEach(held::remove);
+        for (Table table : found.values()) {
+            if (!plainKeys.canTell(table)) {
+                recallLaterRequests();
+                askAgain(request.batch);
+                readClock();
+                return;
+            }
+        }
         for (Ask ask : request.batch) {
             complete(ask, version, pinnedForMs, found);
         }
+    }
+
+    private void readClock() {
+        readingClock = true;
+        var unused = caller.get(new Query("/v1/clock"), Clock.class)
+                .whenComplete((clock, failure) -> loop.execute(() -> {
+                    readingClock = false;
+                    if (failure == null) {
+                        plainKeys.learn(clock);
+                    } else {
+                        failOverdueWaiting(failure);
+                    }
+                    sendNext();
+                }));
     }
 
     private static void complete(Ask ask, long version, long pinnedForMs, Map<TableName, Table> found) {

@@ -106,13 +106,18 @@ public final class FedcatClient implements AutoCloseable {
         long askedAt = System.nanoTime();
         Query query = new Query("/v1/cut").with("pin", pin);
         tables.stream().distinct().forEach(table -> query.with("table", table));
-        return caller.call(Call.readOfThePast(query)).thenApply(reply -> {
+        return caller.call(Call.readOfThePast(query)).thenCompose(reply -> {
             Cut cut = Json.readReply(reply.bodyIfOk(), Cut.class);
             long restoredAt = requireNonNull(reply.catalog()).restoredAt();
-            List<Table> found = cut.tables().stream()
-                    .map(table -> table.afterRestore(restoredAt))
-                    .toList();
-            return new PinnedCut(new Cut(cut.version(), cut.pinnedForMs(), found), askedAt);
+            CompletableFuture<Long> plainKeys = cut.tables().stream().anyMatch(Table::hasFieldsBeyondPaths)
+                    ? clock().thenApply(PlainKeys::through)
+                    : CompletableFuture.completedFuture(0L);
+            return plainKeys.thenApply(through -> {
+                List<Table> found = cut.tables().stream()
+                        .map(table -> table.afterRestore(restoredAt).withPlainKeysThrough(through))
+                        .toList();
+                return new PinnedCut(new Cut(cut.version(), cut.pinnedForMs(), found), askedAt);
+            });
         });
     }
 

@@ -52,6 +52,9 @@ public final class Limits {
     /** A table remembers this many keys that have left its logs' mappings. Beyond that, it takes any key for one of them. */
     public static final int RETIRED_KEYS = 4096;
 
+    /** A table remembers this many keys of dropped and remapped columns. Beyond that, no added column gets its name as its key. */
+    public static final int ABANDONED_KEYS = 32_768;
+
     private Limits() {}
 
     /** The runs of lanes under all live claims. */

@@ -145,6 +145,9 @@ final class Server {
         Feed feed =
                 new Feed(peers, barrier, readIndex, raft.machine(), changes, queries, callers, node::requireServing);
 
+        if (disk.voters().isEmpty()) {
+            AutomaticBackups.noteEmptyDisk(Path.of(config.dataDir()));
+        }
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.guardLevel(() -> raft.machine().catalog().level());
         peers.listen(Map.ofEntries(

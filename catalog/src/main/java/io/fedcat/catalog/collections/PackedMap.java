@@ -4,6 +4,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,26 +68,23 @@ public final class PackedMap {
     }
 
     /** Is given a key as a stretch of an array, which it must not change. */
-    public interface KeyHash {
-        int of(byte[] bytes, int from, int to);
-    }
 
     /** In the order in which the keys were added. */
-    public int[] hashesOfKeys(KeyHash hash) {
+    public int[] hashesOfEntries(ToIntBiFunction<byte[], byte[]> hash) {
         int[] hashes = new int[count];
         ByteReader in = new ByteReader(bytes, 0, length);
         for (int i = 0; i < count; i++) {
-            hashes[i] = hashOfNext(in, hash);
+            hashes[i] = hash.applyAsInt(in.bytes(), in.bytes());
         }
         return hashes;
     }
 
-    private int hashOfNext(ByteReader in, KeyHash hash) {
+    private int hashOfNext(ByteReader in) {
         int keyLength = in.upTo(in.remaining());
         in.skip(keyLength);
         int keyEnd = length - in.remaining();
         in.skipText();
-        return hash.of(bytes, keyEnd - keyLength, keyEnd);
+        return Index.hashOf(bytes, keyEnd - keyLength, keyEnd);
     }
 
     /** @param key one that is not in the map */
@@ -121,7 +119,7 @@ public final class PackedMap {
             ByteReader in = new ByteReader(bytes, 0, length);
             for (int i = 0; i < count; i++) {
                 int offset = length - in.remaining();
-                index.add(hashOfNext(in, Index::hashOf), offset);
+                index.add(hashOfNext(in), offset);
             }
         }
         return index;

@@ -1,7 +1,7 @@
 package io.fedcat.catalog.error;
 
 /** The state is not one that the rules can produce. A node that sees this must stop rather than answer from it. */
-public final class BrokenInvariant extends RuntimeException {
+public class BrokenInvariant extends RuntimeException {
     public BrokenInvariant(String message) {
         super(message);
     }

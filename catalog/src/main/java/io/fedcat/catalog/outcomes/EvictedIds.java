@@ -43,11 +43,15 @@ final class EvictedIds {
         this.unsureBelowMs = unsureBelowMs;
     }
 
-    boolean mayContain(RequestId id) {
+    boolean mayContain(Attempt attempt) {
+        RequestId id = attempt.id();
         long cohortEnd = OutcomeStore.cohortEnd(id);
         int[] hashes = cohortEnd > newestEndMs ? null : cohorts.get(cohortEnd);
         return id.bornMs() < unsureBelowMs
-                || (hashes != null && Arrays.binarySearch(hashes, OutcomeStore.hashOf(id)) >= 0);
+                || (hashes != null && Arrays.binarySearch(hashes, OutcomeStore.hashOf(id)) >= 0)
+                || (hashes != null
+                        && attempt.isShared()
+                        && Arrays.binarySearch(hashes, Long.hashCode(attempt.digest())) >= 0);
     }
 
     EvictedIds plus(long cohortEnd, IntStream hashes) {

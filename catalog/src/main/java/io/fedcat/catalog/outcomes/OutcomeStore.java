@@ -67,7 +67,8 @@ final class OutcomeStore {
 
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
     @Nullable
-    Answer answerById(RequestId id, int fingerprint, long clockMs) {
+    Answer answerById(Attempt attempt, long clockMs) {
+        RequestId id = attempt.id();
         if (id.bornMs() < forgottenBelowMs) {
             return forgotten(id);
         }
@@ -84,7 +85,7 @@ final class OutcomeStore {
                     : null;
         }
         ByteReader first = new ByteReader(remembered);
-        return first.signed() == fingerprint
+        return first.signed() == attempt.fingerprint()
                 ? new Answer.Decided(OutcomeCodec.read(first))
                 : rejected(ErrorCode.ID_REUSED.exception(
                         "expected a new id for a new request; found %s, which was used for another", id));
@@ -98,14 +99,41 @@ final class OutcomeStore {
     }
 
     boolean contains(RequestId id) {
+        return entryOf(id) != null;
+    }
+
+    /** Whether its owner's use of the id keeps another principal's attempt from being decided. */
+    boolean bars(Attempt other, String owner) {
+        byte[] entry = entryOf(other.id());
+        if (entry == null || other.digest() == 0) {
+            return entry != null;
+        }
+        long digest = digestIn(new ByteReader(entry));
+        return digest == 0
+                ? new ByteReader(entry).signed()
+                        == (other.fingerprint() ^ other.principal().hashCode() ^ owner.hashCode())
+                : digest != Attempt.PRIVATE && digest == other.digest();
+    }
+
+    private byte @Nullable [] entryOf(RequestId id) {
         PackedMap cohort = cohorts.get(cohortEnd(id));
-        return cohort != null && cohort.get(key(id)) != null;
+        return cohort == null ? null : cohort.get(key(id));
+    }
+
+    private static long digestIn(ByteReader entry) {
+        entry.signed();
+        Outcome<?> unused = OutcomeCodec.read(entry);
+        return entry.remaining() == 0 ? 0 : entry.number();
     }
 
     /** The caller keeps the size within bounds. */
-    OutcomeStore plus(RequestId id, int fingerprint, Outcome<?> outcome) {
-        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
+    OutcomeStore plus(Attempt attempt, Outcome<?> outcome) {
+        RequestId id = attempt.id();
+        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(attempt.fingerprint());
         OutcomeCodec.write(value, outcome);
+        if (attempt.digest() != 0) {
+            value.number(attempt.digest());
+        }
         PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
         PackedMap after = before.plus(key(id), value);
         return new OutcomeStore(
@@ -142,9 +170,12 @@ final class OutcomeStore {
                 cohorts.withoutOldest(), entries - oldest().count(), bytes - oldest().length(), cohorts.oldestEnd());
     }
 
-    /** Of the ids that {@link #forgetOldest} forgets. */
+    /** Of the requests that {@link #forgetOldest} forgets: of the digest if there is one, and otherwise of the id. */
     IntStream hashesOfOldest() {
-        return Arrays.stream(oldest().hashesOfKeys(OutcomeStore::hash));
+        return Arrays.stream(oldest().hashesOfEntries((key, value) -> {
+            long digest = digestIn(new ByteReader(value));
+            return digest == 0 ? hash(key, 0, key.length) : Long.hashCode(digest);
+        }));
     }
 
     static int hashOf(RequestId id) {

@@ -41,65 +41,49 @@ public final class Outcomes {
     }
 
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
-    public @Nullable Answer answerById(
-            RequestKind kind, String principal, RequestId id, int fingerprint, long clockMs) {
+    public @Nullable Answer answerById(RequestKind kind, Attempt attempt, long clockMs) {
         SharedOutcomes own = kind.isAboutPin() ? ofPins : ofOthers;
         SharedOutcomes other = kind.isAboutPin() ? ofOthers : ofPins;
-        Answer answer = own.answerById(principal, id, fingerprint, clockMs);
-        boolean askedAll =
-                own.stores().size() == 1 && own.stores().containsKey(principal) && other.storeWith(id) == null;
-        return answer != null || askedAll ? answer : remembered(id, fingerprint, clockMs);
+        Answer answer = own.answerById(attempt, clockMs);
+        boolean askedAll = own.stores().size() == 1
+                && own.stores().containsKey(attempt.principal())
+                && other.storeWith(attempt) == null;
+        return answer != null || askedAll ? answer : remembered(attempt, clockMs);
     }
 
     /** Likewise for a request that an operator has skipped. Its kind is unknown, so it is new only if it is new to both classes. */
-    public @Nullable Answer answerToSkipped(String principal, RequestId id, int fingerprint, long clockMs) {
-        if (contains(id)) {
-            return remembered(id, fingerprint, clockMs);
+    public @Nullable Answer answerToSkipped(Attempt attempt, long clockMs) {
+        if (storeWith(attempt) != null) {
+            return remembered(attempt, clockMs);
         }
-        Answer asOther = ofOthers.answerById(principal, id, fingerprint, clockMs);
-        return asOther == null ? ofPins.answerById(principal, id, fingerprint, clockMs) : asOther;
+        Answer asOther = ofOthers.answerById(attempt, clockMs);
+        return asOther == null ? ofPins.answerById(attempt, clockMs) : asOther;
     }
 
-    public boolean contains(RequestId id) {
-        return storeWith(id) != null;
+    public boolean contains(String principal, RequestId id) {
+        return ofOthers.storeOf(principal).contains(id)
+                || ofPins.storeOf(principal).contains(id);
     }
 
     public Outcomes remember(
-            RequestKind kind,
-            String principal,
-            RequestId id,
-            int fingerprint,
-            Outcome<?> outcome,
-            long clockMs,
-            Capacity capacity,
-            FormatLevel level) {
+            RequestKind kind, Attempt attempt, Outcome<?> outcome, long clockMs, Capacity capacity, FormatLevel level) {
         return kind.isAboutPin()
-                ? new Outcomes(
-                        ofPins.remember(principal, id, fingerprint, outcome, clockMs, capacity.pinOutcomeBytes()),
-                        ofOthers)
-                : new Outcomes(
-                        ofPins,
-                        ofOthers.remember(principal, id, fingerprint, outcome, clockMs, capacity.outcomeBytes(level)));
+                ? new Outcomes(ofPins.remember(attempt, outcome, clockMs, capacity.pinOutcomeBytes()), ofOthers)
+                : new Outcomes(ofPins, ofOthers.remember(attempt, outcome, clockMs, capacity.outcomeBytes(level)));
     }
 
     /** Records the refusal of a skipped request in each class that would otherwise let a retry take effect. */
     public Outcomes rememberSkipped(
-            String principal,
-            RequestId id,
-            int fingerprint,
-            Outcome<?> refusal,
-            long clockMs,
-            Capacity capacity,
-            FormatLevel level) {
-        if (contains(id)) {
+            Attempt attempt, Outcome<?> refusal, long clockMs, Capacity capacity, FormatLevel level) {
+        if (storeWith(attempt) != null) {
             return this;
         }
         return new Outcomes(
-                ofPins.answerById(principal, id, fingerprint, clockMs) == null
-                        ? ofPins.remember(principal, id, fingerprint, refusal, clockMs, capacity.pinOutcomeBytes())
+                ofPins.answerById(attempt, clockMs) == null
+                        ? ofPins.remember(attempt, refusal, clockMs, capacity.pinOutcomeBytes())
                         : ofPins,
-                ofOthers.answerById(principal, id, fingerprint, clockMs) == null
-                        ? ofOthers.remember(principal, id, fingerprint, refusal, clockMs, capacity.outcomeBytes(level))
+                ofOthers.answerById(attempt, clockMs) == null
+                        ? ofOthers.remember(attempt, refusal, clockMs, capacity.outcomeBytes(level))
                         : ofOthers);
     }
 
@@ -107,14 +91,14 @@ public final class Outcomes {
         return new Outcomes(ofPins.forgetOld(clockMs), ofOthers.forgetOld(clockMs));
     }
 
-    private @Nullable Answer remembered(RequestId id, int fingerprint, long clockMs) {
-        OutcomeStore store = storeWith(id);
-        return store == null ? null : store.answerById(id, fingerprint, clockMs);
+    private @Nullable Answer remembered(Attempt attempt, long clockMs) {
+        OutcomeStore store = storeWith(attempt);
+        return store == null ? null : store.answerById(attempt, clockMs);
     }
 
-    private @Nullable OutcomeStore storeWith(RequestId id) {
-        OutcomeStore store = ofOthers.storeWith(id);
-        return store == null ? ofPins.storeWith(id) : store;
+    private @Nullable OutcomeStore storeWith(Attempt attempt) {
+        OutcomeStore store = ofOthers.storeWith(attempt);
+        return store == null ? ofPins.storeWith(attempt) : store;
     }
 
     List<PackedMap> cohorts() {

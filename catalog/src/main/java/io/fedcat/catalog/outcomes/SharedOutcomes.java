@@ -46,26 +46,32 @@ record SharedOutcomes(
 
     /** The answer that follows from the principal's own requests and from what is forgotten, or null if neither gives one. */
     @Nullable
-    Answer answerById(String principal, RequestId id, int fingerprint, long clockMs) {
-        OutcomeStore store =
-                id.bornMs() < forgottenBelowMs ? OutcomeStore.forgottenBelow(forgottenBelowMs) : storeOf(principal);
-        Answer own = store.answerById(id, fingerprint, clockMs);
-        return own == null && evicted.mayContain(id) && storeWith(id) == null ? OutcomeStore.forgotten(id) : own;
+    Answer answerById(Attempt attempt, long clockMs) {
+        RequestId id = attempt.id();
+        OutcomeStore store = id.bornMs() < forgottenBelowMs
+                ? OutcomeStore.forgottenBelow(forgottenBelowMs)
+                : storeOf(attempt.principal());
+        Answer own = store.answerById(attempt, clockMs);
+        return own == null && evicted.mayContain(attempt) && storeWith(attempt) == null
+                ? OutcomeStore.forgotten(id)
+                : own;
     }
 
-    private OutcomeStore storeOf(String principal) {
+    OutcomeStore storeOf(String principal) {
         OutcomeStore store = stores.get(principal);
         return store == null ? OutcomeStore.forgottenBelow(forgottenBelowMs) : store;
     }
 
-    /** The store that remembers the id, whichever principal used it. */
+    /** The store that remembers a use of the id which counts against this attempt, whichever principal made it. */
     @Nullable
-    OutcomeStore storeWith(RequestId id) {
-        TreePSet<String> principals = owners.isEmpty() ? null : owners.get(OutcomeStore.cohortEnd(id));
+    OutcomeStore storeWith(Attempt attempt) {
+        TreePSet<String> principals = owners.isEmpty() ? null : owners.get(OutcomeStore.cohortEnd(attempt.id()));
         if (principals != null) {
             for (String principal : principals) {
                 OutcomeStore store = storeOf(principal);
-                if (store.contains(id)) {
+                if (principal.equals(attempt.principal())
+                        ? store.contains(attempt.id())
+                        : store.bars(attempt, principal)) {
                     return store;
                 }
             }
@@ -73,13 +79,13 @@ record SharedOutcomes(
         return null;
     }
 
-    SharedOutcomes remember(
-            String principal, RequestId id, int fingerprint, Outcome<?> outcome, long clockMs, long mostBytes) {
+    SharedOutcomes remember(Attempt attempt, Outcome<?> outcome, long clockMs, long mostBytes) {
+        String principal = attempt.principal();
         OutcomeStore before = storeOf(principal);
-        OutcomeStore after = before.plus(id, fingerprint, outcome);
+        OutcomeStore after = before.plus(attempt, outcome);
         SharedOutcomes kept = with(principal, after);
         if (after.cohortCount() > before.cohortCount()) {
-            kept = kept.withOwner(OutcomeStore.cohortEnd(id), principal);
+            kept = kept.withOwner(OutcomeStore.cohortEnd(attempt.id()), principal);
         }
         while (kept.footprint > mostBytes) {
             kept = kept.evictOldestOf(kept.largest());

@@ -2,6 +2,7 @@ package io.fedcat.catalog.restore;
 
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RestoreList.Restore;
@@ -18,12 +19,17 @@ import org.pcollections.TreePSet;
  * <p>A restored table is behind its stores. If they have moved on, the only copy of some rows may be in files that it does
  * not list, which a collector would take for orphans, or above a revision, which a writer would erase. So the table takes
  * no commit but its drop, and gives out no claim and no retention, until somebody has checked the stores.
+ *
+ * @param plainKeysThrough see {@link io.fedcat.model.report.Clock}. It is kept here because backups need it too.
  */
-public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
-    public static final Restores NONE = new Restores(List.of(), TreePSet.empty());
+public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long plainKeysThrough) {
+    public static final Restores NONE = new Restores(List.of(), TreePSet.empty(), 0);
 
     public Restores plus(Restore restore, List<TableName> tables) {
-        return new Restores(Stream.concat(past.stream(), Stream.of(restore)).toList(), quarantined.plusAll(tables));
+        return new Restores(
+                Stream.concat(past.stream(), Stream.of(restore)).toList(),
+                quarantined.plusAll(tables),
+                plainKeysThrough);
     }
 
     /** The version with which the last restore began, or 0 if there has been none. */
@@ -32,7 +38,11 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
     }
 
     public Restores lift(List<TableName> tables) {
-        return new Restores(past, quarantined.minusAll(tables));
+        return new Restores(past, quarantined.minusAll(tables), plainKeysThrough);
+    }
+
+    public Restores withPlainKeysThrough(long version) {
+        return new Restores(past, quarantined, version);
     }
 
     public void requireNotLost(long version) {
@@ -70,11 +80,15 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
                         .number(restore.backupVersion())
                         .number(restore.version()));
         out.items(quarantined, TableName::write);
+        if (out.level().has(FormatLevel.LEVEL_15)) {
+            out.item().number(plainKeysThrough);
+        }
     }
 
     public static Restores read(FrameReader in) throws IOException {
         return new Restores(
                 List.copyOf(in.items(item -> new Restore(item.text(), item.number(), item.number()))),
-                TreePSet.from(in.items(TableName::read)));
+                TreePSet.from(in.items(TableName::read)),
+                in.level().has(FormatLevel.LEVEL_15) ? in.item().number() : 0);
     }
 }

@@ -3,13 +3,16 @@ package io.fedcat.catalog.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.history.Summaries;
+import io.fedcat.catalog.tables.RetiredKeys;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -18,6 +21,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Changes a table's columns and the mapping of every source in one step. */
 final class Alters {
@@ -26,10 +32,12 @@ final class Alters {
     private final Table table;
     private final TableState before;
     private final Draft draft;
+    private RetiredKeys retired;
 
     private Alters(TableState state, Draft draft) {
         this.draft = draft;
         before = state;
+        retired = state.retiredKeys();
         long version = draft.version();
         table = state.table();
         columns = new ColumnEditor(table.schema().columns(), state.lastColumnId());
@@ -50,7 +58,7 @@ final class Alters {
                 editing.mappings.values().stream().map(MappingEditor::build).toList();
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
         KeyedDefinition.require(altered);
-        TableState next = state.with(altered, editing.columns.lastId());
+        TableState next = state.with(altered, editing.columns.lastId()).with(editing.retired);
         for (Map.Entry<String, MappingEditor> mapping : editing.mappings.entrySet()) {
             next = next.withMarks(mapping.getKey(), mapping.getValue().marks());
         }
@@ -68,7 +76,7 @@ final class Alters {
             boolean besideAttached = table.sources().stream().anyMatch(Source::showsAttachedTable);
             mappings.values()
                     .forEach(mapping -> mapping.add(
-                            added, ending, besideAttached, table.schema().recordFormat()));
+                            added, ending, besideAttached, table.schema().recordFormat(), formerKeys()));
             return "add %s %.200s".formatted(added.name(), added.type());
         }
         Column column = columns.get(edit.column());
@@ -94,11 +102,32 @@ final class Alters {
                         remap.source(), column.name());
             }
             KeyedRules.requireRemappable(table, table.source(remap.source()), column);
-            requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field(), draft.level());
+            MappingEditor mapping =
+                    requireNonNull(mappings.get(table.source(remap.source()).name()));
+            mapping.keyOf(column).ifPresent(this::abandon);
+            mapping.map(column, remap.field(), draft.level());
             return "remap " + column.name() + " in " + remap.source();
         }
         columns.drop(column);
-        mappings.values().forEach(mapping -> mapping.drop(column));
+        // The producers of a detached log may return with it.
+        Optional.ofNullable(before.intake().formerKeys().get(column.id())).ifPresent(this::abandon);
+        for (MappingEditor mapping : mappings.values()) {
+            mapping.keyOf(column).ifPresent(this::abandon);
+            mapping.drop(column);
+        }
         return "drop " + column.name();
+    }
+
+    private void abandon(String key) {
+        if (draft.level().has(FormatLevel.LEVEL_15) && !SchemaEdit.Add.isUnique(key)) {
+            retired = retired.abandoning(key);
+        }
+    }
+
+    /** Debezium can send a column only under its name, and stops sending one that its database has dropped. */
+    private @Nullable Predicate<String> formerKeys() {
+        return draft.level().has(FormatLevel.LEVEL_15) && table.schema().recordFormat() != Upsert.Format.DEBEZIUM
+                ? retired::mayStillBeSent
+                : null;
     }
 }

@@ -103,6 +103,7 @@ final class Definitions {
         if (attach.source().kind() == SourceKind.LOG
                 && (attach.source().mapping().isEmpty() || draft.level().has(FormatLevel.LEVEL_12))) {
             requireKeysAreNames(state, attach.source());
+            requireNoAbandonedKey(state, attach.source());
         }
         state = state.with(attached(state.table(), attach.source(), draft));
         Source source = state.table().source(attach.source().name());
@@ -425,8 +426,7 @@ final class Definitions {
      * another key, so the column would be null in every record, and hand-offs would make that permanent.
      */
     private static void requireKeysAreNames(TableState state, SourceSpec log) {
-        Set<String> named =
-                log.mapping().keySet().stream().map(ColumnEditor::key).collect(Collectors.toSet());
+        Set<String> named = namedBy(log);
         Map<Integer, String> keys = state.intake().keysIn(state.table());
         String others = state.table().schema().columns().stream()
                 .filter(column -> !named.contains(ColumnEditor.key(column.name())))
@@ -441,6 +441,26 @@ final class Definitions {
                     log.mapping().isEmpty() ? "every column; found none" : "more columns; found too few",
                     others);
         }
+    }
+
+    /** A column that was added while the table had no log has no key yet, and its name may be that of a dropped one. */
+    private static void requireNoAbandonedKey(TableState state, SourceSpec log) {
+        Set<String> named = namedBy(log);
+        Map<Integer, String> keys = state.intake().keysIn(state.table());
+        for (Column column : state.table().schema().columns()) {
+            if (!named.contains(ColumnEditor.key(column.name()))
+                    && !keys.containsKey(column.id())
+                    && state.retiredKeys().abandoned().mayContain(column.name())) {
+                throw ErrorCode.BAD_MAPPING.exception(
+                        "expected '%s' to have a 'mapping' with a key for '%s'; found none. Producers may still send that name"
+                                + " for a dropped column. Map it to a new key, or to its name if they do not",
+                        log.name(), column.name());
+            }
+        }
+    }
+
+    private static Set<String> namedBy(SourceSpec log) {
+        return log.mapping().keySet().stream().map(ColumnEditor::key).collect(Collectors.toSet());
     }
 
     /** An object store's client drops all that follows '?' or '#', so each of the source's paths would name its root. */

@@ -15,10 +15,13 @@ import io.fedcat.model.table.LogField;
 import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One source's mapping and marks while they are being changed. No two columns ever share a field. */
 final class MappingEditor {
@@ -31,6 +34,8 @@ final class MappingEditor {
     /** The columns that the row stores or their databases keep for themselves. */
     private static final Pattern RESERVED_ROW_FIELD =
             Pattern.compile("fedcat_.*|ctid|[cx]min|[cx]max|tableoid|rowid|_rowid_", Pattern.CASE_INSENSITIVE);
+
+    private static final int MOST_ENDINGS = 3;
 
     private final Source source;
     private final long version;
@@ -62,10 +67,16 @@ final class MappingEditor {
      *
      * @param uniqueEnding what its key in a log ends in, if that is to be one that no record has yet. Otherwise it is empty.
      * @param besideAttached whether the table has attached history
+     * @param wasAnothers whether producers may still send a key for a column that has lost it; null if that is not to count
      */
-    void add(Column column, String uniqueEnding, boolean besideAttached, Upsert.Format format) {
+    void add(
+            Column column,
+            String uniqueEnding,
+            boolean besideAttached,
+            Upsert.Format format,
+            @Nullable Predicate<String> wasAnothers) {
         if (source.kind() == SourceKind.LOG) {
-            byColumn.put(logField(column, uniqueEnding, format));
+            byColumn.put(logField(column, uniqueEnding, format, wasAnothers));
             marks = marks.added(column.id(), source.lanes().end());
             // Any key but a unique one may be in earlier records, so readers must be told where those end.
             if (uniqueEnding.isEmpty()) {
@@ -136,6 +147,11 @@ final class MappingEditor {
         byColumn.remove(column.id());
         marks = marks.dropped(column.id());
         unmark(column);
+    }
+
+    /** The column's key, if this is a log. */
+    Optional<String> keyOf(Column column) {
+        return source.kind() == SourceKind.LOG ? byColumn.find(column.id()).map(Field::name) : Optional.empty();
     }
 
     Marks marks() {
@@ -222,8 +238,16 @@ final class MappingEditor {
                 || name.equals(source.fieldBesideAttached(column));
     }
 
-    private Field logField(Column column, String ending, Upsert.Format format) {
+    private Field logField(
+            Column column, String ending, Upsert.Format format, @Nullable Predicate<String> wasAnothers) {
         String stem = format.pathOf(Source.freshField(source.kind(), source.fieldOffset(), column));
+        if (wasAnothers != null && ending.isEmpty()) {
+            Predicate<String> isSent = key -> LogField.namesOf(key).anyMatch(wasAnothers.or(this::isTaken));
+            // A table that has lost count of its keys takes every one for used.
+            for (int tries = 0; tries < MOST_ENDINGS && isSent.test(stem); tries++) {
+                stem = stem + "_" + column.id();
+            }
+        }
         while (isTaken(stem + ending)) {
             stem = stem + "_" + column.id();
         }

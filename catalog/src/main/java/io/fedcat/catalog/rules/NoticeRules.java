@@ -40,7 +40,7 @@ final class NoticeRules {
                 requireNoKeyOfAnother(retired, before, after.table(), change);
             }
             // Otherwise the keys stay, so that each one that is used again gets a notice which names it.
-            draft.put(after.with(noticed && retired.overflowed() ? RetiredKeys.AFTER_A_NOTICE : retired));
+            draft.put(after.with(noticed && retired.overflowed() ? retired.afterANotice() : retired));
         } else if (!noticed && leaves(before.source(relocation.source()), relocation.location())) {
             throw needed("moves '%s' to a place that they do not know".formatted(relocation.source()));
         }

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.error.DamagedMemory;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -13,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * A small, quiet table as the bytes that a snapshot has for it. Most tables of a large catalog are such. It takes a third of the
@@ -40,6 +42,9 @@ public final class PackedTable implements KeptTable, PackedCut {
     private final int length;
     private final int tableLength;
 
+    /** Such a table may lie in memory for months, so whoever uses its bytes checks them first. */
+    private final int checksum;
+
     private PackedTable(
             TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, byte[] bytes) {
         this(name, level, commits, logHashes, tableLength, new Slabs.Room(bytes, 0), bytes.length);
@@ -56,6 +61,7 @@ public final class PackedTable implements KeptTable, PackedCut {
         this.bytes = room.array();
         this.offset = room.offset();
         this.length = length;
+        this.checksum = checksumOf(bytes, offset, length);
         ByteReader head = reader();
         head.number();
         this.id = head.number();
@@ -94,6 +100,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public TableState unpacked() {
+        requireIntact();
         return TableState.read(reader().at(level), TableDelta.blank(name));
     }
 
@@ -124,6 +131,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     /** As {@link #writeWhole} of that table would. */
     void writeWith(ByteWriter out, long version, Gap gap, LaneBounds bounds) {
+        requireIntact();
         out.number(reader().number()).number(id).number(version).number(schemaId);
         TableDelta.writeBounds(out.raw(bytes, offset + headLength(), gap.before), LaneBounds.NONE, bounds);
         out.raw(bytes, offset + tableLength - gap.after, gap.after);
@@ -140,6 +148,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public Table table() {
+        requireIntact();
         return TableDelta.read(reader(), TableDelta.blank(name));
     }
 
@@ -169,6 +178,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public void writeWhole(ByteWriter out) {
+        requireIntact();
         out.raw(bytes, offset, tableLength);
     }
 
@@ -180,6 +190,7 @@ public final class PackedTable implements KeptTable, PackedCut {
     /** As {@link TableState#write} does. */
     void write(ByteWriter out) {
         if (out.level().equals(level)) {
+            requireIntact();
             TableName.write(out, name).raw(bytes, offset, length);
         } else {
             unpacked().write(out);
@@ -192,6 +203,7 @@ public final class PackedTable implements KeptTable, PackedCut {
         PackedTable packed = table instanceof PackedTable ready && ready.level.equals(out.level())
                 ? ready
                 : of(table.unpacked(), out.level(), 0);
+        packed.requireIntact();
         TableName.write(out, packed.name)
                 .list(packed.logHashes, (item, hash) -> item.signed(hash))
                 .number(packed.tableLength)
@@ -217,6 +229,7 @@ public final class PackedTable implements KeptTable, PackedCut {
     }
 
     PackedTable inOwnArray() {
+        requireIntact();
         return new PackedTable(
                 name, level, commits, logHashes, tableLength, Arrays.copyOfRange(bytes, offset, offset + length));
     }
@@ -224,6 +237,18 @@ public final class PackedTable implements KeptTable, PackedCut {
     /** Reads the first of its bytes, and gives a number without meaning. */
     int prefetch() {
         return bytes[offset];
+    }
+
+    private void requireIntact() {
+        if (checksumOf(bytes, offset, length) != checksum) {
+            throw new DamagedMemory(name);
+        }
+    }
+
+    private static int checksumOf(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
     }
 
     private ByteReader reader() {

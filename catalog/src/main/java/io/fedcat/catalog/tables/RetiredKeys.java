@@ -2,6 +2,7 @@ package io.fedcat.catalog.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -16,10 +17,11 @@ import org.pcollections.TreePMap;
  * @param columns by the hash of a key, the id of the column that had it
  * @param overflowed whether there were too many to keep, so that any key may be one of them
  * @param cleared whether a notice has ever ended an overflow. That notice is only beside the logs that it had then.
+ * @param abandoned from format level 15 on. These are kept with or without a backup, and no notice ends them.
  */
-public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed, boolean cleared) {
-    public static final RetiredKeys NONE = new RetiredKeys(TreePMap.empty(), false, false);
-    public static final RetiredKeys AFTER_A_NOTICE = new RetiredKeys(TreePMap.empty(), false, true);
+public record RetiredKeys(
+        TreePMap<Integer, Integer> columns, boolean overflowed, boolean cleared, AbandonedKeys abandoned) {
+    public static final RetiredKeys NONE = new RetiredKeys(TreePMap.empty(), false, false, AbandonedKeys.NONE);
 
     /** No column has this id. */
     private static final int SEVERAL = 0;
@@ -33,8 +35,25 @@ public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed
         int hash = hashOf(left.name());
         TreePMap<Integer, Integer> more = columns.plus(hash, wasAnothers(left) ? SEVERAL : left.column());
         return more.size() > Limits.RETIRED_KEYS
-                ? new RetiredKeys(TreePMap.empty(), true, cleared)
-                : new RetiredKeys(more, false, cleared);
+                ? new RetiredKeys(TreePMap.empty(), true, cleared, abandoned)
+                : new RetiredKeys(more, false, cleared, abandoned);
+    }
+
+    public RetiredKeys afterANotice() {
+        return new RetiredKeys(TreePMap.empty(), false, true, abandoned);
+    }
+
+    public RetiredKeys abandoning(String key) {
+        return new RetiredKeys(columns, overflowed, cleared, abandoned.plus(key));
+    }
+
+    /** Whether producers may still send this key for a column that has lost it. */
+    public boolean mayStillBeSent(String key) {
+        return abandoned.mayContain(key) || (!columns.isEmpty() && columns.containsKey(hashOf(key)));
+    }
+
+    int size() {
+        return columns.size() + abandoned.digests().size();
     }
 
     /** Whether another column may have had this field's key. */
@@ -43,7 +62,7 @@ public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed
     }
 
     long bytes() {
-        return KEY_BYTES * columns.size();
+        return KEY_BYTES * columns.size() + abandoned.bytes();
     }
 
     private static int hashOf(String key) {
@@ -56,6 +75,9 @@ public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed
         out.flag(overflowed).flag(cleared).number(columns.size());
         columns.forEach(
                 (hash, column) -> out.number(Integer.toUnsignedLong(hash)).number(column));
+        if (out.level().has(FormatLevel.LEVEL_15)) {
+            abandoned.write(out);
+        }
     }
 
     static RetiredKeys read(ByteReader in) {
@@ -65,6 +87,8 @@ public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed
         for (int left = in.upTo(Limits.RETIRED_KEYS); left > 0; left--) {
             columns = columns.plus((int) in.number(), in.upTo(Integer.MAX_VALUE));
         }
-        return columns.isEmpty() && !overflowed && !cleared ? NONE : new RetiredKeys(columns, overflowed, cleared);
+        AbandonedKeys abandoned = in.level().has(FormatLevel.LEVEL_15) ? AbandonedKeys.read(in) : AbandonedKeys.NONE;
+        RetiredKeys read = new RetiredKeys(columns, overflowed, cleared, abandoned);
+        return read.size() == 0 && !overflowed && !cleared ? NONE : read;
     }
 }

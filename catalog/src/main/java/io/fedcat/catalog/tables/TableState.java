@@ -96,7 +96,7 @@ public record TableState(
                                 + rowLanes.byId().size()
                                 + marks.size()
                                 + detachedRowStores.size()
-                                + retiredKeys.columns().size()
+                                + retiredKeys.size()
                                 + progress.finishes().latest().size()
                                 + tally.backedUp().size()
                         <= FEW

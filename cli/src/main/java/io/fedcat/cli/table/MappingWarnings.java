@@ -21,7 +21,7 @@ final class MappingWarnings {
 
     private MappingWarnings() {}
 
-    /** Warns of each log in which a column's name is the key of another column, as it is after a rename. */
+    /** Warns of each log in which a column's name is or was the key of another column, as after a rename or a drop. */
     static List<String> ofName(Table table, String name) {
         List<Column> columns = table.schema().columns();
         Column column = table.schema().column(name);
@@ -40,6 +40,11 @@ final class MappingWarnings {
                                         columns.get(fed).name(),
                                         column.name(),
                                         keys.get(own)));
+            } else if (source.kind() == SourceKind.LOG && keys.get(own).startsWith(column.name() + "_" + column.id())) {
+                warnings.add(
+                        ("producers may still send the key '%s' in '%s' for another column, so it is not read. To feed '%s', they must use the"
+                                        + " key '%s'. See 'schema remap-column' to change that")
+                                .formatted(column.name(), source.name(), column.name(), keys.get(own)));
             }
         }
         return warnings;

@@ -2,8 +2,7 @@ package io.fedcat.model.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.fedcat.model.codec.Digest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -30,11 +29,7 @@ public record Secret(String text) {
     }
 
     public String sha256() {
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("Every JDK has SHA-256", e);
-        }
+        return HexFormat.of().formatHex(Digest.sha256(text.getBytes(UTF_8)));
     }
 
     /** A key for it that never expires. */

@@ -23,7 +23,7 @@ public sealed interface SchemaEdit {
 
     /**
      * Appends a column that is null in every existing row. Each source gets its {@link Source#freshField}; in a log
-     * where another column is still mapped to that key, it gets {@code <name>_<id>}.
+     * where another column has or had that key, it gets {@code <name>_<id>}.
      *
      * @param uniqueField whether its key in a log is to be {@code <name>__v<schema id>_<salt>}, which nobody can foresee.
      *     Producers must then take the key from a cut. In return no earlier record has it, so cuts need not say where

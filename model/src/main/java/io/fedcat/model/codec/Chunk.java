@@ -1,10 +1,13 @@
 package io.fedcat.model.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ final class Chunk<T> {
 
     /** 0 until it was needed. */
     private int checksum;
+
+    /** 1 or 0 once {@link #hasAny} knows. */
+    private volatile byte knownToHaveAny = -1;
 
     private record Summary(Function<?, ?> by, Object value) {}
 
@@ -75,6 +81,16 @@ final class Chunk<T> {
             summary = kept;
         }
         return (S) kept.value;
+    }
+
+    /** See {@link PackedList#hasAny}. */
+    boolean hasAny(Packing<T> packing, String held, Predicate<T> test) {
+        if (knownToHaveAny < 0) {
+            boolean found = new String(bytes, ISO_8859_1).contains(held)
+                    && items(packing).stream().anyMatch(test);
+            knownToHaveAny = (byte) (found ? 1 : 0);
+        }
+        return knownToHaveAny > 0;
     }
 
     /** One item, without building the others. */

@@ -81,8 +81,13 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
 
     /** @param test always the same one for lists of one kind, since the answer is kept */
     public boolean hasAny(Predicate<T> test) {
+        return hasAny("", test);
+    }
+
+    /** Likewise, for a test that an item passes only if its bytes hold this ASCII text. It decodes no chunk that lacks it. */
+    public boolean hasAny(String held, Predicate<T> test) {
         if (knownToHaveAny < 0) {
-            knownToHaveAny = (byte) (stream().anyMatch(test) ? 1 : 0);
+            knownToHaveAny = (byte) (chunks.stream().anyMatch(chunk -> chunk.hasAny(packing, held, test)) ? 1 : 0);
         }
         return knownToHaveAny > 0;
     }

@@ -14,9 +14,16 @@ public record ClockReading(
         long horizon,
         long retentionMs,
         @Omittable FormatLevel level,
+        @Omittable long plainKeysThrough,
         String principal) {
     public static ClockReading of(Clock clock, String principal) {
         return new ClockReading(
-                clock.version(), clock.clockMs(), clock.horizon(), clock.retentionMs(), clock.level(), principal);
+                clock.version(),
+                clock.clockMs(),
+                clock.horizon(),
+                clock.retentionMs(),
+                clock.level(),
+                clock.plainKeysThrough(),
+                principal);
     }
 }

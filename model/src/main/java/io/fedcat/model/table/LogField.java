@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the name of a log's {@link Field} says: where in a record the value lies, and how it is written there. A name is a path in the
@@ -71,9 +72,22 @@ public record LogField(Part part, String path, Format format) {
                 part.orElse(Part.VALUE), part.isPresent() ? inner.group(2) : rest, format.orElse(Format.PLAIN));
     }
 
+    /** What a field of this table says. A name that was chosen before there were other forms is a path, whatever it looks like. */
+    public static LogField of(Table table, Field field) {
+        return table.plainKeysThrough() > 0 && field.choice().since() <= table.plainKeysThrough()
+                ? new LogField(Part.VALUE, field.name(), Format.PLAIN)
+                : parse(field.name());
+    }
+
     /** Readers of level 11 would take any other for a path, and find nulls. */
     public static FormatLevel levelOf(String name) {
         return parse(name).isPath() ? FormatLevel.OLDEST : FormatLevel.LEVEL_12;
+    }
+
+    /** Every name that reads this path of a record's value. */
+    public static Stream<String> namesOf(String path) {
+        return Arrays.stream(Format.values())
+                .map(format -> format == Format.PLAIN ? path : nameOf(format) + "(" + path + ")");
     }
 
     public static boolean isTemporal(ColumnType.Kind kind) {

@@ -99,7 +99,7 @@ public record Source(
     boolean hasFieldsBeyondPaths() {
         return kind == SourceKind.LOG
                 && PackedList.of(Field.PACKING, mapping)
-                        .hasAny(field -> !LogField.parse(field.name()).isPath());
+                        .hasAny("(", field -> !LogField.parse(field.name()).isPath());
     }
 
     /** The bounds of a log or a row store. */

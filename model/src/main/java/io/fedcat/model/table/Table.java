@@ -15,6 +15,8 @@ import java.util.Optional;
  * @param catalogId of the catalog that holds the table. Together with {@code id} it names the table's data in a store.
  * @param restoredAt the first version of the catalog's last restore, if the table is older than that, and otherwise 0. Its stores may
  *     then hold what another catalog wrote. The Java client sets it from the catalog's tag; nodes neither keep nor send it.
+ * @param plainKeysThrough the catalog's last version at format level 11, if a log's field looks like a {@link LogField} of another
+ *     form than a path, and otherwise 0. The Java client sets this too.
  */
 public record Table(
         TableName name,
@@ -23,14 +25,15 @@ public record Table(
         Schema schema,
         List<Source> sources,
         @Omittable CatalogId catalogId,
-        @Omittable long restoredAt) {
+        @Omittable long restoredAt,
+        @Omittable long plainKeysThrough) {
     public Table {
         sources = List.copyOf(sources);
     }
 
     /** A table as a node has it. */
     public Table(TableName name, long id, long changedAt, Schema schema, List<Source> sources, CatalogId catalogId) {
-        this(name, id, changedAt, schema, sources, catalogId, 0);
+        this(name, id, changedAt, schema, sources, catalogId, 0, 0);
     }
 
     /** A table of no catalog, as a test or a checker's model builds it. No store can be opened for it. */
@@ -48,7 +51,7 @@ public record Table(
                         || schema.hasNestedColumns()
                         || sources.stream().anyMatch(Source::setsAside)
                         || sources.stream().anyMatch(Source::hasDescribedSnapshot)
-                        || sources.stream().anyMatch(Source::hasFieldsBeyondPaths)
+                        || hasFieldsBeyondPaths()
                 ? FormatLevel.LEVEL_12
                 : FormatLevel.OLDEST;
     }
@@ -90,12 +93,31 @@ public record Table(
 
     /** Another version of this table. */
     public Table with(long newChangedAt, Schema newSchema, List<Source> newSources) {
-        return new Table(name, id, newChangedAt, newSchema, newSources, catalogId, restoredAt);
+        return new Table(name, id, newChangedAt, newSchema, newSources, catalogId, restoredAt, plainKeysThrough);
     }
 
     /** This table in a catalog whose last restore began at that version, or at 0 if there has been none. */
     public Table afterRestore(long version) {
-        return id < version ? new Table(name, id, changedAt, schema, sources, catalogId, version) : this;
+        return id < version
+                ? new Table(name, id, changedAt, schema, sources, catalogId, version, plainKeysThrough)
+                : this;
+    }
+
+    /** This table in a catalog that was at format level 11 up to that version. */
+    public Table withPlainKeysThrough(long version) {
+        return version > 0 && hasFieldsBeyondPaths()
+                ? new Table(name, id, changedAt, schema, sources, catalogId, restoredAt, version)
+                : this;
+    }
+
+    /** Whether a log's field looks like a format, or like a part of a record. */
+    public boolean hasFieldsBeyondPaths() {
+        for (int i = 0; i < sources.size(); i++) {
+            if (sources.get(i).hasFieldsBeyondPaths()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public Optional<Source> find(String sourceName) {

@@ -5,6 +5,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.RecordBackup;
+import io.fedcat.server.storage.DataDirectory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +55,7 @@ public final class AutomaticBackups {
     private final String name;
     private final Voter voter;
 
-    /** A file on the voter's own disk. It names the directory in which the voter has seen backups of its cluster. */
+    /** A file on the voter's own disk. It names the directory in which the voter has seen backups of its cluster, and is empty if the voter has lost its disk and seen none since. */
     private final Path usedNote;
 
     private Backup.@Nullable Contents lastSeen;
@@ -63,13 +64,24 @@ public final class AutomaticBackups {
     private long tookMs;
     private volatile boolean failing;
     private volatile boolean wentBack;
+    private volatile boolean pausedByDoubt;
 
     public AutomaticBackups(BackupDirectory directory, String cluster, String name, Voter voter, Path dataDirectory) {
-        this.usedNote = dataDirectory.resolve("backup-dir");
+        this.usedNote = usedNoteIn(dataDirectory);
         this.directory = directory;
         this.cluster = cluster;
         this.name = name;
         this.voter = voter;
+    }
+
+    /** Called before a voter with an empty disk stores anything else, since it no longer knows whether it has used its directory. */
+    public static void noteEmptyDisk(Path dataDirectory) throws IOException {
+        DataDirectory.sync(Files.writeString(usedNoteIn(dataDirectory), ""));
+        DataDirectory.sync(dataDirectory);
+    }
+
+    private static Path usedNoteIn(Path dataDirectory) {
+        return dataDirectory.resolve("backup-dir");
     }
 
     public void start() {
@@ -78,9 +90,9 @@ public final class AutomaticBackups {
         var unused = thread.scheduleWithFixedDelay(this::look, 0, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Whether the directory failed when it was last used, or has backups of commits that the catalog has forgotten. */
+    /** Whether the directory failed when it was last used, has backups of forgotten commits, or must be confirmed for collection to go on. */
     public boolean isFailing() {
-        return failing || wentBack;
+        return failing || wentBack || pausedByDoubt;
     }
 
     /** Takes a backup if one is due. */
@@ -112,6 +124,7 @@ public final class AutomaticBackups {
         long nowMs = catalog.clock().clockMs();
         long intervalMs = intervalMs(catalog);
         keepForgottenBackups(catalog);
+        reportDoubt(catalog);
         Optional<BackupDirectory.Entry> newest = directory.newestOf(cluster);
         if (newest.isPresent()) {
             noteDirectory();
@@ -165,6 +178,41 @@ public final class AutomaticBackups {
         }
     }
 
+    /**
+     * To a voter with an empty disk, an empty mount point looks like a new directory of its own. So it writes backups there, but does
+     * not record them: the collectors go by those of the other voters, or wait.
+     */
+    private void doubtEmptyDirectory(Catalog confirmed) throws IOException {
+        Path doubt = directory.doubtOf(cluster);
+        if (!confirmed.backups().isSet()) {
+            Files.deleteIfExists(doubt);
+        } else if (Files.exists(usedNote)
+                && Files.size(usedNote) == 0
+                && directory.newestOf(cluster).isEmpty()) {
+            DataDirectory.sync(Files.writeString(doubt, adviceOnDoubt() + "\n"));
+            DataDirectory.sync(directory.path());
+            LOG.warn("{}", adviceOnDoubt());
+        }
+    }
+
+    private void reportDoubt(Catalog catalog) {
+        boolean paused = catalog.isCollectionPaused() && isInDoubt();
+        if (paused && !pausedByDoubt) {
+            LOG.error("Collection is paused. {}", adviceOnDoubt());
+        }
+        pausedByDoubt = paused;
+    }
+
+    private String adviceOnDoubt() {
+        return ("The backups in %s do not count, since a voter with an empty disk found none of the earlier ones there."
+                        + " Mount its volume or, if this is the right place, delete %s")
+                .formatted(directory.path(), directory.doubtOf(cluster));
+    }
+
+    private boolean isInDoubt() {
+        return Files.exists(directory.doubtOf(cluster));
+    }
+
     private boolean isNoted() throws IOException {
         return Files.exists(usedNote)
                 && Files.readString(usedNote).equals(directory.path().toString());
@@ -192,6 +240,7 @@ public final class AutomaticBackups {
         Catalog catalog = voter.confirmed();
         requireSameDirectory(catalog);
         try (BackupDraft draft = directory.draft(cluster, name)) {
+            doubtEmptyDirectory(catalog);
             if (records(catalog) && !catalog.backups().isSet()) {
                 // A trial first. Otherwise a voter that cannot write would pause collection again after each release.
                 write(catalog, draft);
@@ -219,7 +268,7 @@ public final class AutomaticBackups {
         return backup.label();
     }
 
-    private static boolean records(Catalog catalog) {
-        return catalog.level().has(FormatLevel.LEVEL_12);
+    private boolean records(Catalog catalog) {
+        return catalog.level().has(FormatLevel.LEVEL_12) && !isInDoubt();
     }
 }

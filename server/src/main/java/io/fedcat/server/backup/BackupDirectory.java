@@ -96,6 +96,11 @@ public record BackupDirectory(Path path) {
                 .toList();
     }
 
+    /** While this file is there, nobody knows whether the directory is the one that has the cluster's earlier backups. */
+    Path doubtOf(String cluster) {
+        return path.resolve(cluster + ".unconfirmed");
+    }
+
     BackupDraft draft(String cluster, String voter) throws IOException {
         String prefix = ".%s.%s.".formatted(cluster, voter);
         Files.createDirectories(path);

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.error.DamagedMemory;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.security.Requester;
 import io.fedcat.server.security.RouteAccess;
 import io.netty.channel.Channel;
@@ -203,6 +205,10 @@ final class HttpExchange implements RouteParameters {
 
     /** Logs the failure too, if it is a bug. */
     static Problem problemOf(Throwable failure) {
+        if (failure instanceof DamagedMemory || failure.getCause() instanceof DamagedMemory) {
+            throw Halt.because(
+                    "its memory is damaged", () -> "Start the node again, and check the machine's memory.", failure);
+        }
         Problem problem = Problem.of(failure);
         if (problem.code() == ErrorCode.INTERNAL) {
             LOG.error("A request failed unexpectedly", failure);

@@ -255,7 +255,7 @@ final class WriteEndpoints {
         public boolean step(CatalogView fresh) {
             // The leader may be of an earlier release, which would call the request malformed.
             fresh.level().require(submission.request().levelToEnter(), "this request");
-            if (fresh instanceof Catalog whole && whole.remembers(submission.id())) {
+            if (fresh instanceof Catalog whole && whole.remembers(sender, submission.id())) {
                 succeed(EncodedOutcome.ofRetry(whole, sender, submission));
             } else {
                 var unused = forwarder()

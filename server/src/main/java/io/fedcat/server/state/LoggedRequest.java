@@ -13,6 +13,6 @@ record LoggedRequest(long stampMs, Identity sender, byte[] submission) {
     Command command(@Nullable Submission parsed) {
         Submission logged =
                 parsed != null && Arrays.equals(parsed.bytes(), submission) ? parsed : Submission.decode(submission);
-        return new Command.Submit(stampMs, logged.id(), logged.fingerprint(), logged.request(), sender);
+        return Command.Submit.of(stampMs, logged, sender);
     }
 }

@@ -35,7 +35,7 @@ public record EncodedOutcome(int httpStatus, long clockMs, byte[] json) {
     /** The answer to a retry, from a catalog that {@link Catalog#remembers} its id. */
     public static EncodedOutcome ofRetry(Catalog catalog, Identity sender, Submission retry) {
         long clockMs = catalog.clock().clockMs();
-        Command again = new Command.Submit(clockMs, retry.id(), retry.fingerprint(), retry.request(), sender);
+        Command again = Command.Submit.of(clockMs, retry, sender);
         return of(new Result(catalog.apply(again).answer(), clockMs));
     }
 

@@ -198,7 +198,7 @@ public final class Forwarder {
         if (machine.leadership() != null) {
             RequiredGrants.check(machine.catalog().access().rightsOf(sender), submission.request());
         }
-        if (!machine.catalog().remembers(submission.id())) {
+        if (!machine.catalog().remembers(sender, submission.id())) {
             return propose(sender, submission);
         }
         // A read replica keeps no outcomes, so it forwards retries too. Like any voter, the leader answers them as
@@ -207,7 +207,7 @@ public final class Forwarder {
                 .confirmedCatalog()
                 .get()
                 .thenComposeAsync(
-                        fresh -> fresh.remembers(submission.id())
+                        fresh -> fresh.remembers(sender, submission.id())
                                 ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(fresh, sender, submission))
                                 : propose(sender, submission),
                         worker);

@@ -10,29 +10,26 @@ import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.turn.Activity;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** How many dead rows one source still holds. A count that takes long is repeated seldom. */
+/** How many dead rows one source still holds. Counts that keep taking long are repeated seldom. */
 final class DeadCount {
-    private static final int RESTS_PER_COUNT = 50;
-    private static final Duration FREE = Duration.ofMillis(20);
+    private final CountBudget budget = new CountBudget(System.nanoTime());
 
     private List<Object> counted = List.of();
     private long rows;
-    private long dueAtNanos = System.nanoTime();
 
     long of(Stores stores, Table table, Source source) {
         if (table.edits().deadOrigins() == 0 && !source.hasOwnersDeletes()) {
             return 0;
         }
         List<Object> state = List.of(source.bounds(), table.edits().dead());
-        if (!state.equals(counted) && System.nanoTime() - dueAtNanos >= 0) {
+        if (!state.equals(counted) && budget.allowsCount(System.nanoTime())) {
             long beganNanos = System.nanoTime();
             rows = count(stores, table, source);
             counted = state;
-            dueAtNanos = beganNanos + RESTS_PER_COUNT * (System.nanoTime() - beganNanos - FREE.toNanos());
+            budget.spend(beganNanos, System.nanoTime());
         }
         return rows;
     }

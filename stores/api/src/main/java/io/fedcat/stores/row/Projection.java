@@ -91,9 +91,7 @@ public final class Projection {
         this.columns = List.copyOf(columns);
         this.fields = List.copyOf(fields);
         this.logFields = kind == SourceKind.LOG
-                ? this.fields.stream()
-                        .map(field -> LogField.parse(field.name()))
-                        .toList()
+                ? this.fields.stream().map(field -> LogField.of(table, field)).toList()
                 : List.of();
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
         this.undecodable = Undecodable.STOP;

@@ -1,5 +1,6 @@
 package io.fedcat.harness.bench.check;
 
+import io.fedcat.model.Limits;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
@@ -15,6 +16,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a definition or a schema change must make of a table's schema and mappings. */
@@ -37,14 +39,14 @@ final class Layouts {
     }
 
     /** @param freeId the lowest id that no column of the table has ever had */
-    static Table altered(Table table, SchemaEdit edit, int freeId, long version) {
+    static Table altered(Table table, SchemaEdit edit, int freeId, Set<String> droppedKeys, long version) {
         List<Column> columns = new ArrayList<>(table.schema().columns());
         List<Source> sources = new ArrayList<>(table.sources());
         if (edit instanceof SchemaEdit.Add add) {
             Column added = new Column(freeId, add.column(), add.type(), false);
             columns.add(added);
-            sources.replaceAll(
-                    source -> remapped(source, fields -> fields.add(addedField(added, add, source, version))));
+            sources.replaceAll(source ->
+                    remapped(source, fields -> fields.add(addedField(added, add, source, droppedKeys, version))));
         } else if (edit instanceof SchemaEdit.Rename rename) {
             Column old = table.schema().column(edit.column());
             columns.set(columns.indexOf(old), new Column(old.id(), rename.to(), old.type(), old.key()));
@@ -68,13 +70,17 @@ final class Layouts {
         };
     }
 
-    /** A log's key may still be that of a column which was renamed. */
-    private static Field addedField(Column column, SchemaEdit.Add add, Source source, long version) {
+    /** A log's key may still be that of a column which was renamed or dropped. */
+    private static Field addedField(
+            Column column, SchemaEdit.Add add, Source source, Set<String> droppedKeys, long version) {
         String name = Source.freshField(source.kind(), 0, column);
         if (source.kind() == SourceKind.LOG && add.uniqueField()) {
             name += SchemaEdit.Add.uniqueEnding(version, add.salt());
+        } else if (source.kind() == SourceKind.LOG && droppedKeys.size() > Limits.ABANDONED_KEYS) {
+            name += ("_" + column.id()).repeat(3);
         } else if (source.kind() == SourceKind.LOG
-                && source.mapping().stream().map(Field::name).anyMatch(name::equals)) {
+                && (droppedKeys.contains(name)
+                        || source.mapping().stream().map(Field::name).anyMatch(name::equals))) {
             name += "_" + column.id();
         }
         return new Field(column.id(), name, version, false);

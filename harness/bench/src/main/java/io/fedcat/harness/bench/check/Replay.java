@@ -24,6 +24,7 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,6 +43,7 @@ public final class Replay {
     /** By log and column, the marks that cuts must show. They are plain here, and are chained afresh at each alter. */
     private Map<String, NavigableMap<Integer, LaneVector>> marks = Map.of();
 
+    private final Set<String> droppedKeys = new HashSet<>();
     private Table table;
     private int freeColumnId;
 
@@ -71,7 +73,7 @@ public final class Replay {
             next = table.with(folded(table.source(fold.source()), fold));
         } else if (change instanceof Alter alter) {
             require(alter.schemaId() == table.schema().id(), ErrorCode.SCHEMA_CHANGED, change);
-            next = Layouts.altered(table, alter.edits().get(0), freeColumnId, version);
+            next = Layouts.altered(table, alter.edits().get(0), freeColumnId, droppedKeys, version);
             for (Map.Entry<String, NavigableMap<Integer, LaneVector>> each :
                     marksAfter(alter.edits().get(0)).entrySet()) {
                 Source log = next.source(each.getKey());
@@ -89,6 +91,14 @@ public final class Replay {
     public void apply(Change change, Table next) {
         if (change instanceof Alter alter) {
             marks = marksAfter(alter.edits().get(0));
+            if (alter.edits().get(0) instanceof SchemaEdit.Drop drop) {
+                int place = table.schema().columns().indexOf(table.schema().column(drop.column()));
+                table.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.LOG)
+                        .map(log -> log.mapping().get(place).name())
+                        .filter(key -> !SchemaEdit.Add.isUnique(key))
+                        .forEach(droppedKeys::add);
+            }
         }
         table = next;
         if (change instanceof Correct correct) {

@@ -45,7 +45,7 @@ record Evidence(Recording recording, Ledger ledger, Replay replay, Rising versio
                         readings(
                                 recording, ClaimsRead.class, read -> read.list().clockMs()))
                 .flatMap(Function.identity()));
-        Replay replay = new Replay(ledger, certainThrough(ledger, versions), findings);
+        Replay replay = new Replay(recording, ledger, certainThrough(ledger, versions), findings);
         return new Evidence(recording, ledger, replay, versions, horizons, clock);
     }
 

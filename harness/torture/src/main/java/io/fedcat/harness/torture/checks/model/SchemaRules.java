@@ -10,8 +10,10 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** What an alter does to a table. The workload sends only edits that fit the schema which they name. */
@@ -20,6 +22,7 @@ final class SchemaRules {
     private final List<Column> columns;
     private final List<Source> sources;
     private final Map<TableState.Added, LaneVector> marks;
+    private Set<String> formerKeys;
     private int lastColumn;
     private long remappedAt;
 
@@ -28,6 +31,7 @@ final class SchemaRules {
         this.columns = new ArrayList<>(state.table().schema().columns());
         this.sources = new ArrayList<>(state.table().sources());
         this.marks = new HashMap<>(state.marks());
+        this.formerKeys = state.formerKeys();
         this.lastColumn = state.lastColumn();
         this.remappedAt = state.remappedAt();
     }
@@ -44,7 +48,8 @@ final class SchemaRules {
                 state.correctedAt(),
                 state.corrected(),
                 state.seals(),
-                draft.marks);
+                draft.marks,
+                draft.formerKeys);
     }
 
     static String uniqueInfix(long schemaId) {
@@ -76,13 +81,20 @@ final class SchemaRules {
             remappedAt = version;
             editMappings((source, mapping) -> {
                 if (source.name().equals(remap.source())) {
-                    mapping.set(index, new Field(old.id(), remap.field(), version, true));
+                    lose(source, mapping.set(index, new Field(old.id(), remap.field(), version, true)));
                     marks.remove(new TableState.Added(source.name(), old.id()));
                 }
             });
         } else {
             columns.remove(index);
-            editMappings((source, mapping) -> mapping.remove(index));
+            editMappings((source, mapping) -> lose(source, mapping.remove(index)));
+        }
+    }
+
+    private void lose(Source source, Field field) {
+        if (source.kind() == SourceKind.LOG && !field.name().contains(uniqueInfix(field.since()))) {
+            formerKeys = new HashSet<>(formerKeys);
+            formerKeys.add(field.name());
         }
     }
 
@@ -92,7 +104,8 @@ final class SchemaRules {
                     column.id(), column.name() + uniqueInfix(version) + Long.toHexString(add.salt()), version, false);
         }
         String fresh = Source.freshField(source.kind(), source.fieldOffset(), column);
-        boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
+        boolean taken = (source.kind() == SourceKind.LOG && formerKeys.contains(fresh))
+                || source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
         return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false);
     }
 

@@ -17,6 +17,8 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A table as the documents say that it must be, and what they imply that the catalog remembers about it.
@@ -28,6 +30,7 @@ import java.util.Map;
  * @param corrected the corrections to rows that are still in the row store
  * @param seals those of its seals that still cover a row. Their claims may have ended.
  * @param marks how far a source had got when a column was added: a log's ends, or a row store's revisions
+ * @param formerKeys those of its log that columns have lost
  */
 public record TableState(
         Table table,
@@ -36,7 +39,8 @@ public record TableState(
         long correctedAt,
         List<Corrected> corrected,
         List<Seal> seals,
-        Map<Added, LaneVector> marks) {
+        Map<Added, LaneVector> marks,
+        Set<String> formerKeys) {
     public record Added(String source, int column) {}
 
     /** @param revision the first that shows the correction */
@@ -54,7 +58,7 @@ public record TableState(
         Schema plain = new Schema(version, columns);
         Schema schema = keyed == null ? plain : new Schema(version, columns, keyed.in(plain), null);
         Table table = new Table(create.table(), version, version, schema, sources);
-        return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of());
+        return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of(), Set.of());
     }
 
     /** The first position or revision of a lane at which a field has values. */
@@ -68,17 +72,41 @@ public record TableState(
         return field.name().contains(SchemaRules.uniqueInfix(field.since())) ? 0 : mark(source, field, lane);
     }
 
+    /** Below format level 15 an added column gets a dropped one's key. This gives it to those that were seen to have it. */
+    public TableState withKeysUsedAgain(Predicate<Field> wasSeen) {
+        TableState state = this;
+        for (Source source : table.sources()) {
+            List<Field> mapping = new ArrayList<>(source.mapping());
+            mapping.replaceAll(field -> {
+                String key = field.name().replaceFirst("_" + field.column() + "$", "");
+                Field again = new Field(field.column(), key, table.changedAt(), false);
+                boolean isFree = source.mapping().stream()
+                        .noneMatch(other -> other.name().equals(key));
+                return formerKeys.contains(key) && isFree && wasSeen.test(again) ? again : field;
+            });
+            state = state.with(state.table.with(source.with(mapping, source.marks())));
+        }
+        return state;
+    }
+
     public long createdAt() {
         return table.id();
     }
 
     TableState with(Table changed) {
-        return new TableState(changed, lastColumn, remappedAt, correctedAt, corrected, seals, marks);
+        return new TableState(changed, lastColumn, remappedAt, correctedAt, corrected, seals, marks, formerKeys);
     }
 
     TableState with(List<Corrected> newCorrected, List<Seal> newSeals) {
         return new TableState(
-                table, lastColumn, remappedAt, correctedAt, List.copyOf(newCorrected), List.copyOf(newSeals), marks);
+                table,
+                lastColumn,
+                remappedAt,
+                correctedAt,
+                List.copyOf(newCorrected),
+                List.copyOf(newSeals),
+                marks,
+                formerKeys);
     }
 
     TableState with(String source, Bounds bounds) {
@@ -86,7 +114,7 @@ public record TableState(
     }
 
     TableState withCorrectionAt(long version) {
-        return new TableState(table, lastColumn, remappedAt, version, corrected, seals, marks);
+        return new TableState(table, lastColumn, remappedAt, version, corrected, seals, marks, formerKeys);
     }
 
     TableState changedAt(long version) {
