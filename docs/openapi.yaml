@@ -1294,6 +1294,7 @@ components:
         rows: {$ref: "#/components/schemas/Number", description: Those of the manifest.}
         reset: {type: boolean, description: "Lets `dead` hold fewer origins than it absorbs, so that rows may return."}
         screened: {$ref: "#/components/schemas/Identifier", description: "A log that the change before this one publishes to, under the same token. The edit kills only positions of that publish, and needs no edit claim."}
+        sets_aside: {type: boolean, description: "What it kills are bad records, which count in `set_aside`. It needs format level 15."}
         author: {type: string, enum: [statement, load, record], description: "Its rows are in lane 0, 1 or 2 of `fedcat-sql`, and in lane 0 without this. It needs format level 14. Once an edit of a keyed table has named one, every later one must."}
         graves: {$ref: "#/components/schemas/Text", description: "A file of the keys that were deleted from a keyed table. It is listed as a dead file of 0 origins."}
     Alter:

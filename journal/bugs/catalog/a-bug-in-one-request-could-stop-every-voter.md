@@ -16,3 +16,6 @@ Recorded in the known issues.
 
 **What is left.** A request that cannot be decoded, overflows the stack or fills the heap still halts the voters. Refusing it in place would be unsafe: those errors depend on the release, the JIT and the heap, so a replay could refuse a commit that was saved.
 A trial on the leader before logging would decide each request twice, and was not built.
+
+**Whether a request can do it.** The leader decodes each request before it logs it. Types nest at most 32 deep, and `SmallStackTest` applies the deepest and longest requests, and thousands of marks and manifests, with a quarter of a node's stack.
+The leader refuses a request for which the voters' heaps have no room, and the rules bound what one commit may define. So it would take a new bug.

@@ -1,6 +1,6 @@
 # A forged manifest or footer could fill the heap
 
-Date: 2027-01-07. Area: queries. Status: open. Ids: N146.
+Date: 2027-01-07. Area: queries. Status: open. Ids: N146, queries/74.
 
 Bug N146. Found by reading the fix of [N145](a-tenants-metadata-file-ended-the-pool-and-the-front.md), and then shown by a test.
 
@@ -18,6 +18,8 @@ A file that is too large fails its own table, with advice. It does not count as 
 **Cost.** Each manifest is decompressed and walked once more, and is read whole also where only its header is needed; not measured. A sound file that is too large needs a larger heap.
 By the estimate, 2 GiB allow about a million files in one manifest, or 6 million counts and bounds where a front or a folder keeps those. Avro's `xz` codec, which Iceberg does not offer, is refused.
 
-**Still open.** The budget is each file's own, so several manifests that each fit can together fill the heap: eight of 25 MB end a front of 128 MiB. Large files that are decoded at the same time add up too.
-A sound table with enough files does the same, since the front, the collector and the checks each keep something of every file for as long as they need it. A limit on the files of a table would
-refuse the large histories that queries skip through today. A fix needs each of those to account for what it keeps, or a process for each tenant, and neither was built. DuckDB's own memory is outside the heap, and outside this budget.
+**Several files.** The budget is each file's own, so eight manifests of 25 MB ended a front of 128 MiB. `HeapRoom` looks at the heap each time that the process has decoded a 64th of it in entries.
+If over 85% is used, and over 75% after a collection, that read fails. A limit on the files of a table would have refused the large histories that queries skip through.
+The test is `ForgedFilesTest.manifestsThatFillTheHeapOnlyTogetherAreRefused`. In a process that is so full, a sound table's read can fail too.
+
+**Still open.** By reading the code: what the front builds from manifests that just pass is not counted, and neither are large footers that are decoded at the same time. DuckDB's own memory is outside the heap.

@@ -24,5 +24,5 @@ If an operator discards one, a collector with too small a heap keeps the log fro
 **A local log's record** was held whole before it was counted, also by a reader that only passed it. Since 2027-01-09 a reader looks at its length first. One of over a quarter of the heap
 is too long for that process, whichever columns are asked for, and is skipped without being read. The test is `LongRecordsTest.aRecordThatIsLongerThanTheHeapFailsOnlyAtItsPosition`.
 
-**What is left.** A reader still holds a row store's row once as values before it can count them, so such a row of nearly the heap's size still ends it. And every reader takes a row of
+**What is left.** [A row store's row](../security/a-long-row-of-a-row-store-ended-the-front.md) is bounded too. But every reader of a log takes a row of
 20 million characters, for which a heap of a few hundred MiB may be too small. That is the known issue N238.

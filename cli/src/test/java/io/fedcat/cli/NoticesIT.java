@@ -67,9 +67,12 @@ class NoticesIT {
             table(original, "log").ingest(2, 6);
             table(original, "log").move("log", "files");
 
-            useTheKeyAgain(table(original, "reused"), "");
+            addAgain(table(original, "reused"), "");
+            table(original, "reused")
+                    .run("schema remap-column TABLE size log size")
+                    .text();
             produce(table(original, "reused"), "{\"id\":2,\"size\":7}");
-            useTheKeyAgain(table(original, "unique"), "--unique-field");
+            addAgain(table(original, "unique"), "--unique-field");
             produce(table(original, "produced"), "{\"id\":2,\"size\":7}");
             table(original, "ingested").ingest(2, 3);
             attachTheLogAgainWithAReusedKey(table(original, "returned"));
@@ -156,17 +159,15 @@ class NoticesIT {
                 .out();
     }
 
-    private static void useTheKeyAgain(BackedUpTable table, String option) {
+    private static void addAgain(BackedUpTable table, String option) {
         table.run("schema drop-column TABLE size").text();
-        table.run("schema add-column TABLE size long").text();
-        table.run("schema remap-column TABLE size log size " + option).text();
+        table.run("schema add-column TABLE size long " + option).text();
     }
 
     private static void attachTheLogAgainWithAReusedKey(BackedUpTable table) {
         table.move("log", "files");
         table.run("table detach TABLE log").text();
-        table.run("schema drop-column TABLE size").text();
-        table.run("schema add-column TABLE size long").text();
+        addAgain(table, "");
         String log = "{name: log, kind: log, mapping: {size: size}, lanes: 1, start: [1], location: '%s'}"
                 .formatted(table.place("log"));
         table.run("table attach TABLE -f", table.write("log.yaml", log)).text();

@@ -96,6 +96,7 @@ class BadRecordsIT extends OnOneTable {
 
         assertThat(Sweep.run(shipments.context("operator"))).isEqualTo(BAD.size());
         assertThat(Sweep.run(shipments.context("operator"))).isZero();
+        assertThat(shipments.table().edits().setAside()).isEqualTo(BAD.size());
         assertSound();
         shipments.moveEverythingToFiles();
         assertSound();

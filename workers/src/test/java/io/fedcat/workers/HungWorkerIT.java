@@ -67,6 +67,21 @@ class HungWorkerIT extends OnOneTable {
         shipments.assertExact();
     }
 
+    @Test
+    void theClaimsThatNewEventsWaitForEndInTimeForASuccessorToStart() {
+        shipments.produce(10);
+        try (WorkerPool unused = pool("first", Listener.logging())) {
+            eventually(() -> shipments.positionsIn(LOG) == 10);
+
+            assertThat(shipments.client().claims(shipments.name()).join().claims())
+                    .filteredOn(claim -> claim.kind() == ClaimKind.POOL
+                            || (claim.kind() == ClaimKind.WRITE
+                                    && claim.source().equals(LOG)))
+                    .extracting(Claim::ttlMs)
+                    .containsOnly(WorkerContext.DEFAULT_CLAIM_TTL.toMillis() / 2);
+        }
+    }
+
     /** Another thread does the asking, or this one would seem busy. */
     private static void hangUntil(Callable<Boolean> condition) {
         CompletableFuture.runAsync(() -> eventually(condition), task -> new Thread(task).start())

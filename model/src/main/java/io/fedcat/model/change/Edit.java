@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     publish, which no cut has shown. So it needs no edit claim and no {@code editsBefore}, and conflicts with no other edit.
  * @param graves a file of the keys that were deleted from a keyed table. It is listed as a dead file without origins.
  * @param author whose lane its rows are in. It is absent below format level 14, and the rows are then in lane 0.
+ * @param setsAside whether the origins that it kills are bad records that had been published
  */
 public record Edit(
         TableName table,
@@ -46,7 +47,8 @@ public record Edit(
         @Omittable boolean reset,
         @Omittable @Nullable String screened,
         @Omittable @Nullable String graves,
-        @Omittable @Nullable Author author)
+        @Omittable @Nullable Author author,
+        @Omittable boolean setsAside)
         implements Change, Fenced {
     public Edit {
         Limits.identifier("a source name", source);
@@ -65,6 +67,9 @@ public record Edit(
             Limits.text("a manifest", manifest);
             Limits.between("the rows of an edit", rows, 1, Limits.ROWS_PER_EDIT);
         }
+        if (setsAside && reset) {
+            throw ErrorCode.MALFORMED.exception("expected an edit that sets records aside to have no reset; found one");
+        }
         if (graves != null) {
             Limits.text("a file of graves", graves);
         }
@@ -75,6 +80,40 @@ public record Edit(
                         "expected a screening edit to have a dead file, and no manifest, reset, edits_before or read_at; found otherwise");
             }
         }
+    }
+
+    /** One that sets no published record aside. */
+    public Edit(
+            TableName table,
+            String source,
+            long token,
+            long schemaId,
+            long editsBefore,
+            long readAt,
+            List<String> absorbs,
+            @Nullable DeadFile dead,
+            @Nullable String manifest,
+            long rows,
+            boolean reset,
+            @Nullable String screened,
+            @Nullable String graves,
+            @Nullable Author author) {
+        this(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                graves,
+                author,
+                false);
     }
 
     /** One that leaves no graves. */
@@ -126,7 +165,8 @@ public record Edit(
                 reset ? count : before.resetAt(),
                 before.written() + rows,
                 files,
-                before.setAside() + (screened == null ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
+                before.setAside()
+                        + (screened == null && !setsAside ? 0 : Math.min(killed, Long.MAX_VALUE - before.setAside())));
     }
 
     public Edit withDead(DeadFile file) {
@@ -144,7 +184,8 @@ public record Edit(
                 reset,
                 screened,
                 graves,
-                author);
+                author,
+                setsAside);
     }
 
     public Edit resetting() {
@@ -162,7 +203,8 @@ public record Edit(
                 true,
                 screened,
                 graves,
-                author);
+                author,
+                setsAside);
     }
 
     /** This edit with a file of graves, or with none, in place of these. */
@@ -183,7 +225,8 @@ public record Edit(
                 reset,
                 screened,
                 path,
-                author);
+                author,
+                setsAside);
     }
 
     public Edit by(Author named) {
@@ -201,11 +244,34 @@ public record Edit(
                 reset,
                 screened,
                 graves,
-                named);
+                named,
+                setsAside);
+    }
+
+    public Edit ofBadRecords() {
+        return new Edit(
+                table,
+                source,
+                token,
+                schemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                graves,
+                author,
+                true);
     }
 
     @Override
     public FormatLevel level() {
+        if (setsAside) {
+            return FormatLevel.LEVEL_15;
+        }
         return author == null ? FormatLevel.LEVEL_12 : FormatLevel.LEVEL_14;
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  * @param count how many edits have been saved. Those of a screening publisher are not counted, since they change no row that a cut has shown.
  * @param resetAt the count after the last edit that let origins return to life, or 0. Since then the dead have only grown.
  * @param written how many rows edits have added. Their origins are the positions below it, each in its {@link Author}'s lane of {@link #SOURCE}.
- * @param setAside how many bad records publishers have ever set aside
+ * @param setAside how many bad records have ever been set aside. Below format level 15, only publishers count theirs.
  */
 public record Edits(
         long count,

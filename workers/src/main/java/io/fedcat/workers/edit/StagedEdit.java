@@ -69,7 +69,8 @@ public final class StagedEdit {
     public Edit settingAside(DeadSet records) {
         Source home = table.editStore().orElseThrow();
         DeadFile dead = stores.files(table, home).deadFiles().writeScreened(token, records);
-        return killing(DeadSet.NONE).withDead(dead);
+        Edit edit = killing(DeadSet.NONE).withDead(dead);
+        return level.has(FormatLevel.LEVEL_15) ? edit.ofBadRecords() : edit;
     }
 
     /** @param killed none of which is dead in the table */

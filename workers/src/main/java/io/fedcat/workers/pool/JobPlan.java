@@ -107,7 +107,10 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
                 "publisher of '" + name + "'",
                 JobKind.PUBLISH,
                 List.of(log.location()),
-                context -> new Publisher(context, name, Publisher.DEFAULT_EVERY));
+                context -> new Publisher(
+                        context.withClaimTtl(PoolOptions.leavingTimeToStart(context.claimTtl())),
+                        name,
+                        Publisher.DEFAULT_EVERY));
     }
 
     /** All that a dropped table still needs. */

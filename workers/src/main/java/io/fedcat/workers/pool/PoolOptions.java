@@ -4,6 +4,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Listener;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ public record PoolOptions(
         Duration claimTtl,
         @Nullable Path inbox,
         Listener listener) {
+    private static final Duration TIME_TO_START = Duration.ofSeconds(5);
+
     public PoolOptions {
         tables = List.copyOf(tables);
     }
@@ -29,6 +32,13 @@ public record PoolOptions(
     public static PoolOptions of(String name) {
         return new PoolOptions(
                 name, List.of(TablePattern.ALL), WorkerContext.DEFAULT_CLAIM_TTL, null, Listener.logging());
+    }
+
+    /** The lifetime of the claims that new events wait for. A successor needs the rest to notice, and to join the log. */
+    static Duration leavingTimeToStart(Duration claimTtl) {
+        return claimTtl.compareTo(TIME_TO_START.multipliedBy(2)) < 0
+                ? Collections.min(List.of(claimTtl, TIME_TO_START))
+                : claimTtl.minus(TIME_TO_START);
     }
 
     public PoolOptions withTables(TablePattern... patterns) {

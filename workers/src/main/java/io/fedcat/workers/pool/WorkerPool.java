@@ -350,7 +350,8 @@ public final class WorkerPool implements AutoCloseable {
                             lanes,
                             name,
                             Math.min(
-                                    options.claimTtl().toMillis(),
+                                    PoolOptions.leavingTimeToStart(options.claimTtl())
+                                            .toMillis(),
                                     byFirstLane && hasSeats ? BRIEF_CLAIM.toMillis() : Long.MAX_VALUE),
                             takeOver))
                     .thenCompose(outcome -> {

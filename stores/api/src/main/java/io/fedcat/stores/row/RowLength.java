@@ -2,6 +2,7 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.stores.error.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -32,6 +33,10 @@ public final class RowLength {
                     MAX_WRITTEN + MAX_OTHER_TEXT * Limits.COLUMNS_PER_TABLE,
                     Runtime.getRuntime().maxMemory() / HEAP_PER_CHARACTER));
 
+    /** A database hands a row over whole, so one with more bytes than this must not be asked for. */
+    public static final int MAX_FETCHED_BYTES = (int) Math.min(
+            Integer.MAX_VALUE, Math.min(3L * MAX_READ, Runtime.getRuntime().maxMemory() / 8));
+
     /** What each value inside a nested one counts beside its own characters, also a null. */
     static final int PER_INNER_VALUE = 4;
 
@@ -53,6 +58,13 @@ public final class RowLength {
                     "expected a row whose strings and binary values have at most %d characters together, which is 15 MB of binary; found %d",
                     MAX_WRITTEN, length);
         }
+    }
+
+    /** The row may be sound, so this is no error for which a salvage gives rows up. */
+    public static StoreException tooLongToFetch() {
+        return new StoreException(
+                "expected the rows of a row store to have at most %s MiB each, for which this process has room; found a longer one. Give the process a larger heap"
+                        .formatted(MAX_FETCHED_BYTES >> 20));
     }
 
     public static long of(List<?> values) {

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.HeapRoom;
 import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ import org.apache.iceberg.util.PropertyUtil;
 record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> specs) {
     private static final List<String> WITHOUT_RANGES =
             List.of("file_path", "file_format", "partition", "record_count", "file_size_in_bytes");
+
+    private static final long BYTES_PER_FILE = 1024;
 
     static Listing loose(FileIO io, String path, long rows) {
         try {
@@ -151,6 +154,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                     throw new StoreException("expected only Parquet files; found " + file.location());
                 }
                 rows += file.recordCount();
+                HeapRoom.require(BYTES_PER_FILE + 2L * file.location().length(), manifest.path());
                 kept.add(keep.apply(file));
             }
         } catch (TooLargeException e) {

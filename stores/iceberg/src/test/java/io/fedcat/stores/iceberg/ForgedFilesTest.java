@@ -75,6 +75,11 @@ class ForgedFilesTest {
     private static void read(String path) {
         if (path.endsWith(".parquet")) {
             FooterCheck.fingerprint(IO.newInputFile(path));
+        } else if (path.endsWith(".many.avro")) {
+            List<DataFile> all = new ArrayList<>();
+            while (all.size() < 10_000) {
+                all.addAll(Listing.loose(IO, path, 100).wholeFiles());
+            }
         } else if (path.endsWith(".list.avro")) {
             String snapshot = "{\"snapshot-id\":1,\"timestamp-ms\":0,\"manifest-list\":\"%s\"}".formatted(path);
             Listing.of(IO, SnapshotParser.fromJson(snapshot), id -> PartitionSpec.unpartitioned());
@@ -118,6 +123,14 @@ class ForgedFilesTest {
         expected.put(parquet("long-list.parquet", longList, 0), DAMAGED);
         // The first field is a list of a list of a list, and so on.
         expected.put(parquet("deep.parquet", "\31".repeat(1 << 20).getBytes(UTF_8), 0), DAMAGED);
+
+        assertOutcomes();
+    }
+
+    @Test
+    void manifestsThatFillTheHeapOnlyTogetherAreRefused() throws IOException {
+        expected.put(manifest("one-of.many", "deflate", "a".repeat(20_000), 100), TOO_LARGE);
+        expected.put(manifest("sound", "deflate", "a.parquet", 1), FITS);
 
         assertOutcomes();
     }

@@ -6,6 +6,7 @@ import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowLength;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -140,8 +141,14 @@ final class RowCodec {
 
     static @Nullable Object[] valuesOf(ResultSet row, int count, Dialect dialect) throws SQLException {
         @Nullable Object[] stored = new Object[count];
+        long length = 0;
         for (int i = 0; i < count; i++) {
             Object value = row.getObject(i + 1);
+            // SQLite bounds only each value.
+            length += value instanceof String text ? text.length() : value instanceof byte[] binary ? binary.length : 0;
+            if (length > RowLength.MAX_FETCHED_BYTES) {
+                throw RowLength.tooLongToFetch();
+            }
             stored[i] = value == null ? null : dialect.decode(value);
         }
         return stored;

@@ -13,6 +13,7 @@ import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowLength;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -496,6 +497,9 @@ final class Versions {
                             "SELECT max(%s), count(*) FROM versions WHERE %s".formatted(lengths, condition),
                             parameters)
                     .get(0);
+        }
+        if (bytes > RowLength.MAX_FETCHED_BYTES) {
+            throw RowLength.tooLongToFetch();
         }
         return (int) Math.max(1, BatchMemory.BATCH_BYTES / bytes);
     }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.contract.RowStoreContract;
 import io.fedcat.stores.error.MissingDataException;
@@ -19,14 +22,18 @@ import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +43,10 @@ abstract class SqlStoreContract extends RowStoreContract {
 
     /** Runs a statement on the tables of lane 0, as another program would. */
     abstract void tamper(String statement) throws SQLException, IOException;
+
+    String textOfLength(int length) {
+        return "repeat('x', %s)".formatted(length);
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -199,6 +210,26 @@ abstract class SqlStoreContract extends RowStoreContract {
 
         assertThat(open().read(new LaneRange(0, 0, 1, 2), mapped.all()).toList())
                 .isEqualTo(corrected);
+    }
+
+    @Test
+    void aRowThatIsLongerThanTheHeapFailsOnlyItsScan(@TempDir Path dir) throws SQLException, IOException {
+        fill();
+        tamper("UPDATE versions SET c2 = %s WHERE fedcat_position = 3".formatted(textOfLength(80_000_000)));
+        Path table = Files.write(dir.resolve("table.json"), Json.write(events().table()));
+        Map<String, String> own =
+                settings().at(Tenancy.of(events().table(), events().source()).location());
+        Path settings = Files.write(
+                dir.resolve("stores.json"), Json.write(Map.of(events().source().location(), own)));
+
+        try (ChildProcess reader = new ChildProcess(
+                List.of("env", "JDK_JAVA_OPTIONS=-Xmx64m"),
+                dir,
+                SmallReader.class,
+                table.toString(),
+                settings.toString())) {
+            assertThat(reader.readLine()).contains("a larger heap").doesNotContain("MissingData");
+        }
     }
 
     /** Stages five rows, then corrects the second and deletes the third. Returns the rows that {@link #SHOWN} has. */

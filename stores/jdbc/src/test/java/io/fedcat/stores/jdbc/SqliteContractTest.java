@@ -31,6 +31,11 @@ class SqliteContractTest extends SqlStoreContract {
     }
 
     @Override
+    String textOfLength(int length) {
+        return "hex(zeroblob(%s))".formatted(length / 2);
+    }
+
+    @Override
     void tamper(String statement) throws SQLException, IOException {
         try (Connection connection =
                         DriverManager.getConnection("jdbc:sqlite:" + database().toUri());

@@ -10,4 +10,10 @@ public final class TooLargeException extends StoreException {
                                 + " If it is neither damaged nor forged, give the process a larger heap")
                         .formatted(mostBytes >> 20, path));
     }
+
+    TooLargeException(String path) {
+        super(
+                "expected room in this process's heap for the files that %s lists; found it nearly full. If the table's manifests are not forged, give the process a larger heap"
+                        .formatted(path));
+    }
 }

@@ -8,6 +8,7 @@ import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
+import io.fedcat.stores.row.RowLength;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +30,7 @@ import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
+import org.sqlite.SQLiteLimits;
 import org.sqlite.SQLiteOpenMode;
 
 /** One process's connections to one database. It has a write-ahead log, so readers and the writer never wait for each other. */
@@ -67,6 +69,7 @@ final class SqliteFile implements AutoCloseable {
         config.setReadOnly(true);
         config.setCacheSize(-READER_CACHE_KIB);
         this.reader = connect(path, config);
+        reader.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, RowLength.MAX_FETCHED_BYTES);
     }
 
     /** Opens the database and the two files beside it, which the first to read creates. */
@@ -161,7 +164,14 @@ final class SqliteFile implements AutoCloseable {
     }
 
     <T> T read(Database.Query<T> query) throws SQLException {
-        return inTransaction(reader, "BEGIN", query);
+        try {
+            return inTransaction(reader, "BEGIN", query);
+        } catch (SQLException e) {
+            if (e.getErrorCode() == SQLiteErrorCode.SQLITE_TOOBIG.code) {
+                throw RowLength.tooLongToFetch();
+            }
+            throw e;
+        }
     }
 
     void write(Database.Update update) throws SQLException {

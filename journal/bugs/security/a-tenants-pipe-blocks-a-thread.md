@@ -1,0 +1,15 @@
+# A tenant's pipe blocks a thread
+
+Date: 2027-01-09. Area: security. Status: open. Ids: suspects/26, K25.
+
+Recorded in the known issues, and shown by a script.
+
+**How it shows.** A tenant who can write in its own directory keeps swapping a row store's journal for a pipe. A thread of a confined process then waits on it for ever.
+
+**Cause.** SQLite opens the path, read-only and without `O_NONBLOCK`, after fedcat has checked it. `Walk.open` has the same gap, since Java has no such flag.
+
+**What we looked at.** SQLite lets a program replace its `open`, through `sqlite3_vfs_find`. The driver's library exports only its JNI functions, so nothing can call that.
+Opening a pipe for writing too never blocks, but SQLite chooses its own flags. A watchdog cannot wake the thread by opening the pipe's other end, since the tenant can unlink it.
+A fix needs a build of SQLite of our own, or a process for each tenant.
+
+**Test.** `harness/known-issues/suspects/26-*`.
