@@ -75,6 +75,21 @@ class InputsIT extends LoadedTables {
 
     @ParameterizedTest
     @ValueSource(strings = {"load", "ingest"})
+    void aLinkAddsNoRowsIfTheFileHasItsDirectorysColumn(String command) throws IOException, SQLException {
+        create("id long; port string", "").text();
+        Path csv = write("tree/all/a.csv", "id,Port\n1,Busan\n");
+        for (Path file :
+                List.of(csv, export("tree/all/b.parquet", "SELECT 2 AS id, NULL::varchar AS port", "FORMAT parquet"))) {
+            Files.createSymbolicLink(
+                    Files.createDirectories(home.resolve("tree/port=Busan")).resolve(file.getFileName()), file);
+        }
+        Files.createSymbolicLink(home.resolve("tree/port=Callao"), home.resolve("tree/all"));
+        run(command, table, home.resolve("tree")).text();
+        assertThat(sql("FROM @ ORDER BY id")).containsExactly("1,Busan", "2,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "ingest"})
     void aPartitionThatIsNamedByItselfKeepsItsValue(String command) throws IOException, SQLException {
         create("id long; port string", "").text();
         Path out = export(

@@ -96,7 +96,8 @@ public final class IngestCommand extends StoreCommand {
         Function<Path, FileFormat> formats =
                 path -> format == null ? FileFormat.byName(path).orElse(otherwise) : format;
         if (isStored(file)) {
-            List<FoundFile> files = InputPaths.filesOf(List.of(file), schema, Integer.MAX_VALUE);
+            List<FoundFile> files = InputPaths.filesOf(
+                    List.of(file), schema, Integer.MAX_VALUE, path -> FileRows.columnsOf(path, formats.apply(path)));
             StoredInput stored =
                     new StoredInput(file.toRealPath(), () -> new FileRows(files, formats, emptyRows.chosen, schema));
             try (FileRows rows = stored.opener().open()) {

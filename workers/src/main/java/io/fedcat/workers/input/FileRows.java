@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,10 +55,39 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
     /** Of a file or a directory that has only Parquet. */
     public static FileRows ofParquet(Path path, Schema schema) throws IOException {
         return new FileRows(
-                InputPaths.filesOf(List.of(path), schema, Integer.MAX_VALUE),
+                InputPaths.filesOf(
+                        List.of(path), schema, Integer.MAX_VALUE, file -> columnsOf(file, FileFormat.PARQUET)),
                 file -> FileFormat.PARQUET,
                 CsvRecords.EmptyRows.REFUSE,
                 schema);
+    }
+
+    /** The names, in any case, that all of a file's rows have. A file that cannot be read has none, and fails in its turn. */
+    public static Set<String> columnsOf(Path file, FileFormat format) {
+        try {
+            if (format == FileFormat.PARQUET) {
+                return inAnyCase(ParquetFiles.load().open(file).names());
+            }
+            try (Stream<Map<String, ?>> all = text(file, format, CsvRecords.EmptyRows.KEEP)) {
+                return all.limit(format == FileFormat.CSV ? 1 : Long.MAX_VALUE)
+                        .map(row -> inAnyCase(row.keySet()))
+                        .reduce((some, others) ->
+                                inAnyCase(some.stream().filter(others::contains).toList()))
+                        .orElse(Set.of());
+            }
+        } catch (IOException
+                | UncheckedIOException
+                | StoreException
+                | CatalogException
+                | IllegalArgumentException unreadable) {
+            return Set.of();
+        }
+    }
+
+    private static Set<String> inAnyCase(Collection<String> names) {
+        Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        set.addAll(names);
+        return set;
     }
 
     @Override
@@ -109,7 +140,7 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
                     groups,
                     given.keySet());
         } else {
-            own = text(file.path(), format);
+            own = text(file.path(), format, emptyRows);
         }
         return given.isEmpty()
                 ? own
@@ -125,7 +156,8 @@ public final class FileRows implements Iterator<Map<String, ?>>, AutoCloseable {
                 });
     }
 
-    private Stream<Map<String, ?>> text(Path file, FileFormat format) throws IOException {
+    private static Stream<Map<String, ?>> text(Path file, FileFormat format, CsvRecords.EmptyRows emptyRows)
+            throws IOException {
         InputStream stored = Files.newInputStream(file);
         try {
             return InputFormat.of(format)

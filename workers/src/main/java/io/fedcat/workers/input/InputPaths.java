@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +30,18 @@ public final class InputPaths {
 
     private final Schema schema;
     private final int most;
+    private final Function<Path, Set<String>> ownColumns;
+    /** The names under which each real file is among the files. */
+    private final Map<Path, List<FoundFile>> namesOfFiles = new HashMap<>();
+
     private final ManagedDirectories managed = new ManagedDirectories();
     private final Set<Place> seen = new HashSet<>();
     private final Set<Path> open = new HashSet<>();
     private final List<FoundFile> files = new ArrayList<>();
     private @Nullable Path firstHidden;
 
-    private InputPaths(Schema schema, int most) {
+    private InputPaths(Schema schema, int most, Function<Path, Set<String>> ownColumns) {
+        this.ownColumns = ownColumns;
         this.schema = schema;
         this.most = most;
     }
@@ -41,10 +49,12 @@ public final class InputPaths {
     /**
      * Each file once. A directory gives all below it in the order of their names, but for those that writers hide.
      *
+     * @param ownColumns as {@link FileRows#columnsOf}. It is asked only about a file that has several names.
      * @return none only if there is nothing that could have rows
      */
-    public static List<FoundFile> filesOf(List<Path> given, Schema schema, int most) throws IOException {
-        InputPaths paths = new InputPaths(schema, most);
+    public static List<FoundFile> filesOf(
+            List<Path> given, Schema schema, int most, Function<Path, Set<String>> ownColumns) throws IOException {
+        InputPaths paths = new InputPaths(schema, most, ownColumns);
         paths.refuseHiddenAmong(given);
         for (Path path : given) {
             paths.add(path);
@@ -95,7 +105,7 @@ public final class InputPaths {
         if (!Files.isDirectory(real)) {
             managed.requirePlain(requireNonNull(real.getParent()));
             FoundFile file = FoundFile.of(path, schema);
-            if (isNew(real, file)) {
+            if (isNew(real, file) && givesNewRows(real, file)) {
                 files.add(file);
                 Limits.atMost("files in one load", files.size(), most);
             }
@@ -121,6 +131,16 @@ public final class InputPaths {
             }
         }
         open.remove(real);
+    }
+
+    /** A directory gives nothing to a file that has its column. */
+    private boolean givesNewRows(Path real, FoundFile file) {
+        List<FoundFile> earlier = namesOfFiles.computeIfAbsent(real, first -> new ArrayList<>());
+        Set<String> own = earlier.isEmpty() ? Set.of() : ownColumns.apply(file.path());
+        Predicate<FoundFile> givesTheSame = other -> schema.columns().stream()
+                .filter(column -> !own.contains(column.name()))
+                .allMatch(column -> file.valueFor(column).equals(other.valueFor(column)));
+        return earlier.stream().noneMatch(givesTheSame) && earlier.add(file);
     }
 
     private boolean isNew(Path real, FoundFile named) {

@@ -21,6 +21,8 @@ import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.StagedEdit;
 import io.fedcat.workers.input.CsvRecords;
+import io.fedcat.workers.input.FileFormat;
+import io.fedcat.workers.input.FileRows;
 import io.fedcat.workers.input.FoundFile;
 import io.fedcat.workers.input.InputPaths;
 import io.fedcat.workers.turn.SideBySide;
@@ -34,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +102,12 @@ public final class Load {
         public Options(
                 @Nullable Format format, @Nullable String again, List<String> ignoredColumns, long sectionWeight) {
             this(format, again, ignoredColumns, CsvRecords.EmptyRows.REFUSE, Copies.REFUSE, sectionWeight);
+        }
+
+        FileFormat formatOf(Path file) {
+            boolean isCsv =
+                    format == null ? FileFormat.byName(file).equals(Optional.of(FileFormat.CSV)) : format == Format.CSV;
+            return isCsv ? FileFormat.CSV : FileFormat.PARQUET;
         }
     }
 
@@ -182,7 +191,8 @@ public final class Load {
     }
 
     private List<Section> sectionsOf(List<Path> paths, List<Path> fromPipes, Schema schema) throws IOException {
-        List<FoundFile> files = new ArrayList<>(InputPaths.filesOf(paths, schema, LoadHistory.REMEMBERED));
+        List<FoundFile> files =
+                new ArrayList<>(InputPaths.filesOf(paths, schema, LoadHistory.REMEMBERED, this::columnsTakenFrom));
         fromPipes.forEach(copy -> files.add(FoundFile.withoutDirectories(copy)));
         if (files.isEmpty()) {
             throw ErrorCode.MALFORMED.exception("expected files in %s; found none", paths.get(0));
@@ -198,6 +208,13 @@ public final class Load {
             return Section.of(file, options.sectionWeight());
         });
         return byFile.stream().flatMap(List::stream).toList();
+    }
+
+    private Set<String> columnsTakenFrom(Path file) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.addAll(FileRows.columnsOf(file, options.formatOf(file)));
+        options.ignoredColumns().forEach(names::remove);
+        return names;
     }
 
     private List<Section> firstCommitOf(List<Section> left) {

@@ -67,7 +67,7 @@ final class LoadedFile {
 
     /** @param place see {@link #place} */
     LoadedFile(FoundFile input, String place, Load.Options options, ParquetFiles parquet) {
-        Load.Format format = options.format();
+
         this.ignored = options.ignoredColumns();
         this.input = input;
         this.path = input.path();
@@ -76,9 +76,7 @@ final class LoadedFile {
         this.changedAt = naming(() -> Files.getLastModifiedTime(path));
         this.identity = place.equals(PIPE) ? FileIdentity.OF_A_PIPE : naming(() -> FileIdentity.of(path));
         this.pieces = naming(() -> {
-            if (format == null
-                    ? FileFormat.byName(path).equals(Optional.of(FileFormat.CSV))
-                    : format == Load.Format.CSV) {
+            if (options.formatOf(path) == FileFormat.CSV) {
                 return new CsvPieces(path, options.emptyRows());
             }
             if (!FileFormat.beginsLikeParquet(path)) {
