@@ -8,4 +8,11 @@ Date: 2027-01-09. Area: queries. Status: open. Ids: statements/51.
 
 **Attempts.** Its recorded calls are the same for that date and for `setLong(19787)`. Announcing text or a decimal would make the driver refuse `setLong` too. The driver must be mended.
 
-**Test.** `JdbcDriverIT.aDateLooksLikeItsCountOfDays` holds the proof for numbers.
+In the driver's source, a converter takes only the value, which is an `Integer` for `setInt`, `setDate` and `setTime` alike. Under each of 13 announced types, those three were all refused or sent the same bytes. Driver 19.0.0 has the same fault.
+
+| Program | Recorded between the preparing and the closing |
+|---|---|
+| `setDate` of 2024-03-05 | `DoPut`, a schema of 237 bytes, a batch of 158 that ends in `00000000c052d340` |
+| `setLong(19787)` | the same headers and bytes |
+
+**Test.** `JdbcDriverIT.aDateLooksLikeItsCountOfDays` and `underEveryTypeADateATimeAndAnIntLookAlike` hold the proof.

@@ -9,4 +9,11 @@ Date: 2027-01-09. Area: queries. Status: open. Ids: statements/07.
 **Attempts.** The driver's calls were recorded. Their headers and bytes equal those of a program that adds the same values again, which is ordinary, as for `n = n + ?`. An update's reply cannot change the handle, and a cookie would come back alike in both. So a server could only drop or refuse sound batches. The driver must be mended. Until then, call `executeBatch` only after an `addBatch`.
 An empty batch that follows no other can be told apart, and changes 0 rows.
 
+In the driver's source, `executeBatch` replaces the parameters only as it binds a row, and then always calls `executeUpdate`, which reads only a count from the reply. Driver 19.0.0 has the same fault.
+
+| Program | Recorded between the preparing and the closing |
+|---|---|
+| add 7, run, run | twice: `DoPut`, a schema of 237 bytes, a batch of 158 that ends in `0000000000001c40` |
+| add 7, run, add 7, run | the same headers and bytes |
+
 **Test.** `JdbcDriverIT.anEmptyBatchLooksLikeARepeatedOne` holds the proof.

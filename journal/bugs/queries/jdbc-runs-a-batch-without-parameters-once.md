@@ -8,4 +8,12 @@ Date: 2027-01-09. Area: queries. Status: open. Ids: statements/16.
 
 **Attempts.** Its recorded calls are the same for one run and for three. Announcing a dummy parameter would make the driver demand a value for it. The driver must be mended. Until then, bind a value, or call `executeUpdate` each time.
 
-**Test.** `JdbcDriverIT.aBatchWithoutParametersLacksItsSize` holds the proof.
+In the driver's source, `AvaticaParameterBinder` sets the count of rows only if a row has values. Nor can a server refuse such batches, since it would refuse every plain update with them. Driver 19.0.0 has the same fault.
+
+| Program | Recorded between the preparing and the closing |
+|---|---|
+| three `addBatch`, `executeBatch` | `DoPut`, an empty schema of 156 bytes, a batch of 69 without rows |
+| one `addBatch`, `executeBatch` | the same headers and bytes |
+| `Statement.executeUpdate` | the same headers and bytes |
+
+**Test.** `JdbcDriverIT.aBatchWithoutParametersLacksItsSize` and `aBatchWithoutParametersLooksLikeAPlainUpdate` hold the proof.
