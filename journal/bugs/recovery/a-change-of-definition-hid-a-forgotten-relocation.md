@@ -1,6 +1,6 @@
 # A change of the definition hid a forgotten relocation
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/85.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/85.
 
 **Found by** the author of the guard, from its code.
 
@@ -8,8 +8,8 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/85.
 
 **Cause.** The notice there is compared with the id of the table's schema, which any such change raises.
 
-**Fix.** None yet. A notice that held for good would stop a table that is rightly relocated back through the API. The catalog would have to record when each source got its location.
+**Fix.** The notice at the old location holds until a later note there says that the source has arrived again. `fedcat table relocate` posts that note. After a relocation back through the bare API, the first worker finds it in the table's history, and posts the note.
 
-**Test.** `harness/known-issues/recovery/85-a-change-of-definition-hides-a-forgotten-relocation.py`.
+**Test.** `ForgottenWritesIT.aForgottenRelocationStopsTheWorkersAtTheOldLocation` and `aSourceThatIsRelocatedBackIsNotTakenForAForgottenOne`.
 
-**Cost.** None.
+**Cost.** If a source is relocated back through the bare API, and no worker runs within the retention, its workers stop until the command confirms the location. The error says how.

@@ -1,6 +1,6 @@
 # A drop in quarantine hides the later rows
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/68.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/68.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** A drop in quarantine records no departure, so KeptData has no place to read, and 'backup export' does not say that it looked nowhere.
 
-**The fix.** None has been tried.
+**Fix.** The export reads all of a former store that an earlier catalog wrote and no restore has taken over. Once the catalog has forgotten the locations, it fails, and says to create the table again. Its name plates then lead to the rows. On that way the export used to take the stores over, which would have shut out a living original. Only a discard does that now.
 
-**The test.** `harness/known-issues/leads/68-a-drop-in-quarantine-hides-the-later-rows.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.theRowsOfATableThatWasDroppedInQuarantineAreExported`.
+
+**Cost.** None.

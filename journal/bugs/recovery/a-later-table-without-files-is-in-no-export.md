@@ -1,6 +1,6 @@
 # The rows of a later table without a file store are in no export
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/86.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/86.
 
 **Found by** the author of the name plates, from their code.
 
@@ -8,8 +8,8 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/86.
 
 **Cause.** Name plates lie only in file stores.
 
-**Fix.** None yet. Row stores need a board that goes by a table's name, and a collector that frees it.
+**Fix.** Row stores have name plates too: files under `fedcat-tables/` on a disk, and a schema with the table id 0 in PostgreSQL. Each writer posts one before its first rows under a schema. That also finds a table with files that the API created, and whose collector had not run yet.
 
-**Test.** `harness/known-issues/recovery/86-a-later-table-without-files-is-in-no-export.py`.
+**Test.** `LaterDefinitionsIT.aLaterTableThatWroteOnlyItsRowStoreIsFoundByItsSuccessor`.
 
-**Cost.** None.
+**Cost.** A process reads the plates once for each store and schema. In PostgreSQL each table has one more schema.

@@ -1,6 +1,6 @@
 # An earlier client that moved bad records left their receipts behind
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/40.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/40.
 
 **Found by** an independent test of the fixes to recovery.
 
@@ -8,8 +8,10 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/40.
 
 **Cause.** Earlier releases do not know receipts, and no format level guards them.
 
-**Fix.** The collector does not look at receipts. `bad-records`, `verify`, the check and a relocation still raise the false alarm until a salvage, and the error says so.
+**Fix.** A receipt is a whole second copy, and the collector fills the empty ones. A file that is gone is then read from its receipt, whoever removed it.
 
-**Test.** `NotFoundIsNotEmptyIT.aCollectorGivesReceiptsToTheBadRecordsOfAnEarlierRelease` for the collector.
+**Test.** `NotFoundIsNotEmptyIT.badRecordsOutliveTheirFileWhateverReceiptItsWriterLeft`.
 
-**Cost.** A log is trimmed although a file of its bad records is lost.
+**Cost.** Bad records are written and stored twice. Those that an earlier client has moved are listed until a present one moves them too, as after a move that was killed.
+
+**Rejected.** No evidence tells that client's deletion from a loss. A format level cannot refuse only this command, since it makes no request that a reader does not.

@@ -14,4 +14,5 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cost.** Collectors of 3e28f9b0 are refused restored tables.
 
-**What is left.** By reading, the discard of 3e28f9b0 can still give up what a salvage kept of a table that was never restored or edited.
+**A sibling.** That discard could also give up what a salvage had kept of a table that was never restored or edited. The retention of a table that has a salvage's note needs level 12 too.
+The test is `WholeBackupsIT.norCanItDiscardWhatASalvageHasKept`.

@@ -1,6 +1,6 @@
 # An export confuses a row store's new rows with lost ones
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/61.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/61.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** A restored table gives a row store's positions out again, and Comparison.judge applies the dead files of both histories by origin alone. This is recovery/10 and 11 for a row store, so raising Edits.written does not mend it.
 
-**The fix.** None has been tried.
+**Fix.** The fix of recovery/10 and 11 mended it, in 239479f3: the takeover notes where each row store's lanes ended, and `Histories` applies a death across a restore only below that.
 
-**The test.** `harness/known-issues/leads/61-export-confuses-a-row-stores-new-rows-with-lost-ones.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `RestoredEditsIT.aRowStoresNewRowsAreNotTakenForTheLostOnesAtTheirPositions`.
+
+**Cost.** None.

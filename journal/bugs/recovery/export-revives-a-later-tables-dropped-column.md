@@ -1,6 +1,6 @@
 # Export revives a later table's dropped column
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/42.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/42.
 
 Found by an independent test of the fixes to recovery, at cc470ae1.
 
@@ -10,6 +10,8 @@ Found by an independent test of the fixes to recovery, at cc470ae1.
 
 **The cause.** ExportColumns knows a namesake only if the store has a mapping, and a lost table's has none.
 
-**The fix.** None has been tried.
+**Fix.** A name plate names the columns of the file store's fields too. Every writer and `fedcat schema` bring it up to date. A field that the newest plate lacks gets a `_` if its name is taken, and a renamed one gets its last name.
 
-**The test.** `harness/known-issues/recovery/42-export-revives-a-later-tables-dropped-column.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LaterDefinitionsIT.aLaterTablesDroppedColumnDoesNotGoToItsNamesakeAndItsRenamedOneIsFollowed`.
+
+**Cost.** `fedcat schema` writes one small file to a store that has a marker, and waits up to 10 s for it.

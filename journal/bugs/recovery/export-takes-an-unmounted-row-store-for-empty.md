@@ -1,6 +1,6 @@
 # An export takes an unmounted row store for empty
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/67.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/67.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** KeptData and KeptReader never call Stores.requireMarker, and a lane that shows no rows is not read, so its absence is not noticed.
 
-**The fix.** None has been tried.
+**Fix.** The export had come to ask for the marker, so the first script passed. A store without one, as the API creates it, still counted as empty. Each lane must now have the table's revision.
 
-**The test.** `harness/known-issues/leads/67-export-takes-an-unmounted-row-store-for-empty.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `NotFoundIsNotEmptyIT.anUnmountedRowStoreFailsAnExport`.
+
+**Cost.** One more read of each lane.

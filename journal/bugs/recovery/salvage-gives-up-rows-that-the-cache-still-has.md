@@ -1,6 +1,6 @@
 # A salvage gives up rows that the cache still has
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/60.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/60.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
@@ -8,6 +8,8 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **The cause.** The salvage sets no mark on the cache, and KeptReader.read reads only logs, row stores and data files. The cache counts as recomputable even when its source is lost.
 
-**The fix.** None has been tried.
+**Fix.** Before its commit, the salvage of a row store or a log copies the cached rows that it gives up, and those of lost corrections, to `rescued/` in the file store. It takes every cached file, also one that queries no longer use because a later write is lost too. The export reads those files, and only a discard deletes them.
 
-**The test.** `harness/known-issues/leads/60-salvage-gives-up-rows-that-the-cache-still-has.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `LastCopiesIT`.
+
+**Cost.** A salvage reads the source's cache, and needs the file store to answer. It stops at a damaged cached file until that is deleted.

@@ -1,6 +1,6 @@
 # The guide to purges said to erase metadata that the table needs
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/45.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/45.
 
 **Found by** an independent test of the fixes to recovery.
 
@@ -8,8 +8,8 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/45.
 
 **Cause.** A new sentence of the guide. Snapshots go on naming manifests there.
 
-**Fix.** The guide says that it must stay until the table is dropped. A bound of an erased row may so stay there, which the script still shows.
+**Fix.** A purge writes the manifests that lie at a former location again at the present one. Once no retained version needs them, it erases the metadata and the cache there. It leaves any file whose name the present location has too, since the two may be one place. A former location is also recognized by its data files.
 
-**Test.** `harness/known-issues/recovery/45-erasing-what-a-purge-cannot-reach-breaks-the-table.py`.
+**Test.** `PurgeIT.nothingStaysInTheMetadataOrTheCacheOfAFormerLocationAndNeitherIsNeeded`.
 
-**Cost.** None.
+**Cost.** The first purge after a relocation commits one more snapshot, and waits for the horizon.

@@ -16,7 +16,7 @@ An independent test of this fix found five faults in it, which are mended and ha
 same identity do. A hole that an operator had handed off stopped the collector; now it is kept until a discard. A row that had been deleted counted as missing if its row store had been detached, or its log attached again.
 And the hold of a dropped table of the same name counted as proof of a search.
 
-**What is left.** Queries lack the rows until they are ingested again, and wrong values or doubled rows are not looked for. [No check of the catalog can prevent that](../../decisions/a-mover-that-lies-about-its-files.md).
+**What is left.** Queries lack the rows until they are ingested again, and doubled rows are not looked for. [Wrong values](a-collector-freed-the-right-copy-of-altered-rows.md) came later. [No check of the catalog can prevent that](../../decisions/a-mover-that-lies-about-its-files.md).
 
 **Test.** `BrokenStoresIT.recordsThatAMoverDidNotCopyAreKeptUntilADiscard`, `aRowStoreKeepsACopyOfTheRowsThatAMoverDidNotCopy` and `rowsThatWereDeletedOrHaveMovedOnAreNotTakenForUncopied`.
 

@@ -248,6 +248,23 @@ class WholeBackupsIT {
     }
 
     @Test
+    void norCanItDiscardWhatASalvageHasKept() throws IOException {
+        try (LocalCluster cluster = cluster("salvaged").start()) {
+            BackedUpTable table = new BackedUpTable(cluster, dir, "t.t").create();
+            table.ingest(0, 1);
+            table.move("log", "files");
+            try (Stream<Path> files = Files.walk(dir)) {
+                Files.delete(files.filter(file -> file.toString().endsWith(".parquet"))
+                        .findAny()
+                        .orElseThrow());
+            }
+            table.run("salvage TABLE --accept-loss").text();
+
+            assertRefusedToAnEarlierClient(cluster.node(0), "retention");
+        }
+    }
+
+    @Test
     void aSecuredVoterRecordsItsBackupsThroughTheLeader() throws IOException {
         Path backups = dir.resolve("backups");
         try (LocalCluster cluster =

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A collector frees nothing that may be needed again. */
@@ -133,5 +134,25 @@ class CarefulCollectorIT extends OnOwnCatalog {
         Steps steps = new Steps();
         new Collector(shipments.context("collector", steps), Duration.ZERO).round();
         assertThat(steps.of(Step.FAILED)).singleElement().asString().contains("collected nothing");
+    }
+
+    @Test
+    void aLogIsTrimmedThoughTheSchemaChangesInEveryRound() {
+        shipments.produce(3);
+        shipments.handOff(1);
+        awaitHorizon();
+        AtomicInteger renames = new AtomicInteger();
+        WorkerContext overtaken = shipments.context("collector", event -> {
+            if (event.step() == Step.COLLECTING && event.source().equals(LOG)) {
+                shipments.alter(new SchemaEdit.Rename(
+                        shipments.table().schema().columns().get(1).name(), "s" + renames.incrementAndGet()));
+            }
+        });
+
+        new Collector(overtaken, Duration.ZERO).round();
+
+        Table table = shipments.table();
+        assertThat(shipments.stores().log(table, table.source(LOG)).floor(4))
+                .isEqualTo(table.source(LOG).lanes().start());
     }
 }

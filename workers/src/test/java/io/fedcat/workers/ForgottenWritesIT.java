@@ -12,8 +12,11 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.bad.Sweep;
@@ -35,11 +38,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sole voter's disk goes back, and its machine reboots. Each test has a table of its own, and all share that one fault. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and the first method the rest.
@@ -54,6 +60,7 @@ class ForgottenWritesIT {
     private static Shipments keyed;
     private static Shipments screened;
     private static Shipments relocated;
+    private static long relocatedAt;
 
     @BeforeAll
     static void goBack() throws IOException {
@@ -99,6 +106,7 @@ class ForgottenWritesIT {
                                     FILES,
                                     dir.resolve("elsewhere").toString()))
                     .orThrow();
+            relocatedAt = toRelocate.table().schema().id();
             toRelocate.handOff(3);
 
             node.kill();
@@ -171,6 +179,37 @@ class ForgottenWritesIT {
     @Test
     void aForgottenRelocationStopsTheWorkersAtTheOldLocation() {
         assertThat(failuresOfCollector(relocated)).singleElement().asString().contains("gone back", "elsewhere");
+
+        for (int column = 0; relocated.table().schema().id() <= relocatedAt; column++) {
+            relocated.alter(new SchemaEdit.Add("later" + column, ColumnType.parse("string"), false));
+        }
+
+        assertThat(failuresOfCollector(relocated)).singleElement().asString().contains("gone back", "elsewhere");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatIsRelocatedBackIsNotTakenForAForgottenOne(boolean throughTheBareApi, @TempDir Path own) {
+        try (Shipments shipments = new Shipments(cluster, own)) {
+            NoticedChanges changes = new NoticedChanges(shipments.client(), shipments.stores(), "operator");
+            Function<String, RelocateSource> to = place -> new RelocateSource(
+                    shipments.name(),
+                    shipments.table().schema().id(),
+                    FILES,
+                    own.resolve(place).toString());
+            changes.commit(shipments.table(), to.apply("elsewhere")).orThrow();
+            if (throughTheBareApi) {
+                var unused = shipments.pin("history");
+                shipments.commit(to.apply(FILES));
+                shipments.collect();
+                shipments.client().submit(new ReleasePin("history")).join().orThrow();
+            } else {
+                changes.commit(shipments.table(), to.apply(FILES)).orThrow();
+            }
+            awaitHorizon(shipments);
+
+            assertThat(failuresOfCollector(shipments)).isEmpty();
+        }
     }
 
     private static void delete(Shipments shipments, long id) {

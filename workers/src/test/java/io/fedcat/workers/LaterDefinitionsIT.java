@@ -15,8 +15,11 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.workers.bad.KeptBadRecords;
+import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
@@ -36,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables, stores and columns that a backup or a snapshot does not know. */
@@ -218,6 +222,107 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         Exported exported = export();
         assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactly(100L);
         assertThat(exported.rows("other")).extracting(row -> row.get("id")).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterTableThatWroteOnlyItsRowStoreIsFoundByItsSuccessor(boolean hasFiles) throws IOException {
+        CreateTable all = shipments.creation();
+        CreateTable creation =
+                new CreateTable(all.table(), all.columns(), all.sources().subList(1, hasFiles ? 3 : 2));
+        shipments.drop();
+        backUp();
+        shipments.commit(creation);
+        shipments.ingest(ROWS, 2);
+        restore();
+        shipments.commit(creation);
+
+        export().ingestInto(ROWS);
+
+        shipments.assertExact();
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
+        shipments.drop();
+        awaitHorizon();
+        shipments.collect();
+        assertThat(Volumes.filesIn(dir.resolve(ROWS), "/")).isEmpty();
+    }
+
+    @Test
+    void aLaterTablesDroppedColumnDoesNotGoToItsNamesakeAndItsRenamedOneIsFollowed() {
+        CreateTable creation = shipments.creation();
+        shipments.drop();
+        backUp();
+        shipments.commit(creation);
+        insert("dropped", 1);
+        shipments.alter(new SchemaEdit.Drop("status"));
+        shipments.alter(new SchemaEdit.Rename("weight", "mass"));
+        shipments.alter(new SchemaEdit.Add("status", ColumnType.parse("string"), false));
+        new Ingester(shipments.context("ingest"), ROWS).write(List.of(Map.of("id", 2L, "status", "new")));
+        restore();
+        shipments.commit(creation);
+        shipments.alter(new SchemaEdit.Rename("weight", "mass"));
+
+        assertThat(export().rows("missing"))
+                .containsExactlyInAnyOrder(
+                        Map.of("id", 1L, "mass", 1, "status_", "dropped"), Map.of("id", 2L, "status", "new"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void theRowsOfATableThatWasDroppedInQuarantineAreExported(boolean isCreatedAgain, boolean isForgotten)
+            throws IOException {
+        insert("edited", 100);
+        backUp();
+        shipments.ingest(ROWS, 1);
+        restore();
+        Schema schema = shipments.table().schema();
+        shipments.drop();
+        if (isForgotten) {
+            awaitHorizon();
+            assertThatThrownBy(this::export).hasMessageContaining("create it again");
+        }
+        if (isCreatedAgain) {
+            shipments.commit(shipments.creation());
+        }
+
+        assertThat(export().rows("missing", schema))
+                .extracting(row -> row.get("status"))
+                .containsExactlyInAnyOrder("edited", "loaded 0");
+        assertThat(Volumes.filesIn(dir, "[.]fence$"))
+                .as("the stores may be a living catalog's")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterBadRecordIsListedThoughItsLogNoLongerShowsIt(boolean ofALaterTable) throws IOException {
+        if (ofALaterTable) {
+            shipments.drop();
+        }
+        backUp();
+        if (ofALaterTable) {
+            shipments.commit(shipments.creation());
+        }
+        Sweep.run(shipments.context("operator"));
+        append("not JSON");
+        shipments.handOff(1);
+        restore();
+        if (ofALaterTable) {
+            shipments.commit(shipments.creation());
+            assertThatThrownBy(
+                            () -> Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts())))
+                    .hasMessageContaining("--move-to");
+        } else {
+            Exported.recovery(shipments).accept();
+        }
+        shipments.commit(new DetachSource(shipments.name(), schemaId(), LOG, true));
+
+        KeptBadRecords records = new KeptBadRecords(shipments.context("operator"));
+
+        assertThat(records.forEach(record -> {}, unreadable -> {})).isOne();
+        records.discard();
+        assertThat(Volumes.filesIn(dir, "bad-records")).isEmpty();
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
     }
 
     private long schemaId() {

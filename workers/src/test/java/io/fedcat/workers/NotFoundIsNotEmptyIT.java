@@ -13,10 +13,15 @@ import io.fedcat.engines.verify.Verifier;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.key.Key;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.fixture.Exported;
@@ -145,6 +150,7 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
         shipments.ingest(LOG, 1);
         backUp();
         deleteAll("/bad-records/");
+        emptyTheReceipts();
         restore();
 
         assertThat(Exported.recovery(shipments).check().missing())
@@ -244,21 +250,85 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
                 .hasSize(2);
     }
 
-    @Test
-    void aCollectorGivesReceiptsToTheBadRecordsOfAnEarlierRelease() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"whole", "empty", "none"})
+    void badRecordsOutliveTheirFileWhateverReceiptItsWriterLeft(String receipt) throws IOException {
         Sweep.run(shipments.context("operator"));
         append("not JSON");
         shipments.ingest(LOG, 1);
-        deleteAll("/metadata/bad-records-");
-        shipments.collect();
-        deleteAll("/bad-records/");
-        // An earlier release leaves the receipts of the files that it moves, which must not stop the collector.
-        shipments.collect();
+        if (!receipt.equals("whole")) {
+            emptyTheReceipts();
+            if (receipt.equals("none")) {
+                deleteAll("/metadata/bad-records-");
+            }
+            shipments.collect();
+        }
 
+        // As a loss does, or the 'bad-records --move-to' of a release that knows no receipts.
+        deleteAll("/bad-records/");
+
+        shipments.collect();
         assertThat(Verifier.verify(shipments.stores(), shipments.table()).findings())
-                .singleElement()
-                .asString()
-                .contains("bad records");
+                .isEmpty();
+        assertThat(unreadableBadRecords()).isEmpty();
+        KeptBadRecords records = new KeptBadRecords(shipments.context("operator"));
+        assertThat(records.forEach(record -> {}, unreadable -> {})).isOne();
+        records.discard();
+        assertThat(Volumes.filesIn(dir, "bad-records")).isEmpty();
+    }
+
+    private void emptyTheReceipts() throws IOException {
+        for (Path receipt : Volumes.filesIn(dir, "/metadata/bad-records-")) {
+            Files.write(receipt, new byte[0]);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnmountedRowStoreFailsAnExport(boolean hasMarker) throws IOException {
+        if (hasMarker) {
+            Source rows = shipments.table().source(ROWS);
+            shipments.commit(new RelocateSource(
+                    shipments.name(),
+                    shipments.table().schema().id(),
+                    ROWS,
+                    rows.location(),
+                    rows.bounds(),
+                    Stores.mark(SourceKind.ROWS, rows.location()).orElseThrow()));
+        }
+        shipments.ingest(ROWS, 1);
+        shipments.move(ROWS, FILES);
+        backUp();
+        shipments.ingest(ROWS, 1);
+        restoreAndCheck();
+        shipments.stores().close();
+        Volumes.unmount(dir.resolve(ROWS));
+
+        assertThatThrownBy(this::export).hasMessageContaining("nothing was exported");
+
+        Volumes.mount(dir.resolve(ROWS));
+        assertThat(export().counts().missing()).isOne();
+    }
+
+    @Test
+    void aKeyedTableOutlivesAFlippedBitInOneCopyOfItsGraves() throws IOException {
+        Table table = shipments.table();
+        DeadFiles files = shipments.stores().files(table, table.source(FILES)).deadFiles();
+        makeKeyed("weight");
+        insert("old", 1, 2, 3);
+        delete(1, 2, 3);
+        DeadFile graves = shipments.table().edits().ofGraves().get(0);
+        List<Key> before = new ArrayList<>();
+        files.readGraves(graves, 1, (key, grave) -> before.add(key));
+        Path file = Volumes.filesIn(dir, "[.]graves$").get(0);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length - 2] ^= 1;
+        Files.write(file, bytes);
+
+        List<Key> after = new ArrayList<>();
+        files.readGraves(graves, 1, (key, grave) -> after.add(key));
+
+        assertThat(after).hasSize(3).isEqualTo(before);
     }
 
     @Test

@@ -22,17 +22,22 @@ import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.purge.Purge;
+import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -144,6 +149,32 @@ class PurgeIT extends OnOwnCatalog {
     }
 
     @Test
+    void nothingStaysInTheMetadataOrTheCacheOfAFormerLocationAndNeitherIsNeeded() throws IOException {
+        insert("plain", 1);
+        shipments.fold();
+        insert(SECRET, 2, 3);
+        new Folder(shipments.context("folder"), FILES, Duration.ZERO, 0).drain();
+        new Ingester(shipments.context("ingest"), ROWS).write(List.of(Map.of("id", 4L, "status", SECRET)));
+        shipments.stores().cache(shipments.table()).complete(shipments.table());
+        shipments.stores().close();
+        assertThat(holders(FILES, "/cache/")).isNotEmpty();
+        relocateFiles();
+        delete(2, 3, 4);
+        shipments.move(ROWS, FILES);
+
+        assertThat(purge().stuck()).isEmpty();
+
+        assertThat(holders(FILES, "")).isEmpty();
+        assertThat(holders("new-files", "")).isEmpty();
+        for (Path left : Volumes.filesIn(dir.resolve(FILES), "/metadata/")) {
+            Files.delete(left);
+        }
+        shipments.stores().close();
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(1L);
+        assertThat(purge()).matches(Purge.Report::isComplete);
+    }
+
+    @Test
     void itIsStuckIfTheCollectorFails() throws IOException {
         insert("plain", 100);
         shipments.ingest(ROWS, 1);
@@ -225,6 +256,24 @@ class PurgeIT extends OnOwnCatalog {
         awaitHorizon();
 
         assertThat(purge().stuck()).anyMatch(why -> why.contains("in 'files'"));
+    }
+
+    @Test
+    void itIsStuckWhileTheRowsOfALostTableOfItsNameAreKept() throws IOException {
+        shipments.drop();
+        backUp();
+        shipments.commit(shipments.creation());
+        insert(SECRET, 1);
+        restore();
+        shipments.commit(shipments.creation());
+        insert(SECRET, 1);
+        delete(1);
+
+        assertThat(purge().stuck()).anyMatch(why -> why.contains("backup discard"));
+
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "")).isEmpty();
     }
 
     private Purge.Report purge() {

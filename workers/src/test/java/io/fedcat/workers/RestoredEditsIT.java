@@ -14,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.Turn;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,5 +241,87 @@ class RestoredEditsIT extends OnOwnCatalog {
                 .map(row -> row.get("id") + " " + row.get("status"))
                 .sorted()
                 .toList();
+    }
+
+    @Test
+    void aRowStoresNewRowsAreNotTakenForTheLostOnesAtTheirPositions() {
+        backUp();
+        shipments.ingest(ROWS, 8);
+        delete(0, 1, 2, 3);
+        restoreAndCheck();
+        shipments.ingest(ROWS, 8);
+        delete(12, 13, 14, 15);
+
+        Exported exported = export();
+
+        assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactlyInAnyOrder(4L, 5L, 6L, 7L);
+        assertThat(exported.rows("deleted")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, ROWS, FILES})
+    void withoutAKeyOnlyARowThatCameAfterTheBackupStandsInForAnEqualLostOne(String source) {
+        useATableWithoutAKey();
+        LongConsumer add = id -> {
+            if (source.equals(FILES)) {
+                insert("done", id);
+            } else {
+                new Ingester(shipments.context("ingest"), source)
+                        .write(List.of(Map.of("id", id, "status", "done", "weight", 1)));
+            }
+        };
+        add.accept(1);
+        add.accept(2);
+        backUp();
+        update("done", 1);
+        insert("done", 2, 3, 3, 3);
+        restoreAndCheck();
+        add.accept(3);
+
+        Exported exported = export();
+
+        assertThat(exported.rows("deleted")).extracting(row -> row.get("id")).containsExactly(1L);
+        assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactlyInAnyOrder(1L, 2L, 3L, 3L);
+    }
+
+    @Test
+    void whatWasDiscardedIsNotMissingAgainAfterTheNextRestore() throws IOException {
+        useATableWithoutAKey();
+        backUp();
+        shipments.ingest(ROWS, 2);
+        shipments.move(ROWS, FILES);
+        restoreAndCheck();
+        export().ingestInto(LOG);
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
+        backUp();
+        restoreAndCheck();
+
+        assertThat(export().rows("missing")).isEmpty();
+    }
+
+    @Test
+    void aDeletedRowThatIsLoadedAgainUnderAnotherOriginIsNamed() {
+        backUp();
+        insert("shifts the origins", 9);
+        insert("loaded", 1, 2, 3);
+        delete(2);
+        restoreAndCheck();
+        insert("loaded", 1, 2, 3);
+
+        assertThat(export().rows("other"))
+                .as("the kept rows, and the table's own")
+                .extracting(row -> row.get("id"))
+                .containsExactlyInAnyOrder(1L, 2L, 3L, 2L);
+    }
+
+    @Test
+    void withoutAKeyANullIsNoRepeatOfAnEmptyText() {
+        useATableWithoutAKey();
+        backUp();
+        insert("", 1);
+        restoreAndCheck();
+        new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 1L, "weight", 1)));
+
+        assertThat(export().counts().missing()).isOne();
     }
 }

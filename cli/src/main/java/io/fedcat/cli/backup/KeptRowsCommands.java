@@ -4,6 +4,7 @@ import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.cli.support.Text;
+import io.fedcat.engines.restore.Cuts;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -45,6 +46,16 @@ abstract class KeptRowsCommands extends CatalogCommand {
             throws IOException {
         Export export = take(table, locations, recovery -> recovery.export(directory));
         export.unreadable().forEach((name, why) -> note("%s cannot be read: %s".formatted(name, why)));
+        long restoredAt = catalog().catalogTag().join().restoredAt();
+        if (restoredAt > 0
+                && export.rows() == 0
+                && Cuts.tableUnlessDropped(catalog(), table)
+                        .filter(found -> found.id() > restoredAt)
+                        .isPresent()) {
+            note(
+                    "%s was created after the restore. If a lost table had its name, its rows were looked for only at this one's locations. A relative path may have led elsewhere before the restore"
+                            .formatted(table));
+        }
         print(
                 new Exported(
                         table, export.rows(), export.missing(), export.other(), export.deleted(), export.unreadable()),

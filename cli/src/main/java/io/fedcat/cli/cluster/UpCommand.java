@@ -2,6 +2,7 @@ package io.fedcat.cli.cluster;
 
 import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.table.FormerStoreDirectories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.stores.AllowedLocations;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class UpCommand extends CatalogCommand implements Runnable {
         LocalCluster cluster = founding.backingUpTo(local.dir.resolve("backups"))
                 .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass(), services));
         if (founding.backup != null) {
+            FormerStoreDirectories.noteIn(cluster.dir().resolve("stores"), founding.backup);
             note(
                     "the workers are not started. Run 'fedcat backup check', repeat the changes of definitions that came after the backup, and then run 'fedcat up' without --restore");
         }

@@ -2,6 +2,9 @@ package io.fedcat.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -10,17 +13,22 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.Traces;
 import io.fedcat.stores.error.StoreException;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Compares a store with its copy in what no cut names: bad and unpublished records, and all that a restore, a salvage or a collector has kept. */
-record LeftBehind(Table table, Source old, Store original, Store copy) {
+record LeftBehind(Table table, Source old, Store original, Store copy, long keptBelow) {
     /** @throws StoreException if the copy lacks any of it */
     static void requireNothing(Stores stores, Table table, Source relocated) {
         Source old = table.source(relocated.name());
@@ -38,12 +46,54 @@ record LeftBehind(Table table, Source old, Store original, Store copy) {
         } catch (StoreException perhapsWhyItIsRelocated) {
             return;
         }
-        LeftBehind pair = new LeftBehind(table, old, stores.open(table, old), stores.open(table, relocated));
+        LeftBehind pair = new LeftBehind(table, old, stores.open(table, old), stores.open(table, relocated), 0);
         pair.requireBadRecords();
         pair.requireLaterRecords();
         if (keeps) {
             pair.requireKept();
         }
+    }
+
+    /**
+     * The same for the earlier tables of this name that have a name plate at the old location.
+     *
+     * @param restoredAt the first version of the catalog's last restore, or 0
+     */
+    static void requireLostTables(Stores stores, Table table, Source relocated, long restoredAt) {
+        Source old = table.source(relocated.name());
+        if (restoredAt == 0 || old.kind() == SourceKind.LOG || old.showsAttachedTable()) {
+            return;
+        }
+        Set<Long> namesakes;
+        try {
+            stores.requireMarker(table, old);
+            namesakes = namesakesOf(stores, table);
+        } catch (StoreException perhapsWhyItIsRelocated) {
+            return;
+        }
+        for (long id : namesakes) {
+            Function<Source, Store> open = at -> stores.open(
+                    table.catalogId(),
+                    table.name(),
+                    new Retention.Departed(0, 0, id, at.name(), at.kind(), at.location()));
+            if (id < restoredAt) {
+                Source showingNothing = old.with(old.kind() == SourceKind.ROWS ? LaneBounds.NONE : FileBounds.NONE);
+                LeftBehind pair =
+                        new LeftBehind(table, showingNothing, open.apply(old), open.apply(relocated), restoredAt);
+                pair.requireKept();
+                if (!pair.original.traces(restoredAt).equals(Traces.NONE)
+                        && !namesakesOf(stores, table.with(relocated)).contains(id)) {
+                    throw pair.lacks("the name plate in 'fedcat-tables' that leads to a lost table's rows");
+                }
+            }
+        }
+    }
+
+    private static Set<Long> namesakesOf(Stores stores, Table table) {
+        return stores.namePlatesAround(table).values().stream()
+                .map(NamePlates.Plate::tableId)
+                .filter(id -> id != table.id())
+                .collect(Collectors.toSet());
     }
 
     private void requireBadRecords() {
@@ -101,8 +151,8 @@ record LeftBehind(Table table, Source old, Store original, Store copy) {
         if (store instanceof RowStore rows) {
             rows.readKept(old.lanes(), false, into);
         } else if (store instanceof FileStore files) {
-            files.readKept(old.files(), 0, into);
-            files.keptDeaths(0, into::unreadable)
+            files.readKept(old.files(), keptBelow, into);
+            files.keptDeaths(keptBelow, into::unreadable)
                     .values()
                     .forEach(deaths -> deaths.saved().forEach(origin -> add.accept(origin.toString())));
         }

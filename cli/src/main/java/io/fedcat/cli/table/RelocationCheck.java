@@ -25,6 +25,11 @@ final class RelocationCheck {
 
     /** @throws StoreException if the data is not there */
     static void require(Table table, Source relocated) {
+        require(table, relocated, table.restoredAt());
+    }
+
+    /** @param restoredAt the first version of the catalog's last restore, also if the table is younger */
+    static void require(Table table, Source relocated, long restoredAt) {
         // A row store checks only the columns that are read. A log checks a record whole.
         TableScan whole = TableScan.of(table.with(relocated));
         TableScan scan = relocated.kind() == SourceKind.ROWS ? whole : whole.select(List.of());
@@ -53,6 +58,7 @@ final class RelocationCheck {
             }
             EveryRow.read(stores, scan, relocated);
             LeftBehind.requireNothing(stores, table, relocated);
+            LeftBehind.requireLostTables(stores, table, relocated, restoredAt);
         } catch (StoreException e) {
             throw new StoreException("'%s' was not relocated, because its data is not at '%s': %s"
                     .formatted(relocated.name(), relocated.location(), e.getMessage()));

@@ -165,6 +165,7 @@ public final class SchemaCommand extends CatalogCommand {
         Outcome.Saved<Receipt.Committed> saved =
                 saved(new TableEditor(catalog(), user(), personalStoreSettings(), notice)
                         .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit.apply(table)))));
+        NamePlating.post(catalog(), personalStoreSettings(), name);
         print(saved, done + " at version " + saved.receipt().version() + ".");
     }
 

@@ -1,8 +1,11 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.client.FedcatClient;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,6 +24,23 @@ final class StoreDirectory {
                     "Where locations that are relative paths go. Default: FEDCAT_STORE_DIR, or else ./fedcat-data/<the cluster's id>.")
     @Nullable
     Path directory;
+
+    static Path usualOf(String clusterId) {
+        return Path.of("fedcat-data", clusterId);
+    }
+
+    /** Gives the sources of a table that a restore has lost the locations that they had. */
+    List<SourceSpec> asBeforeARestore(FedcatClient catalog, TableName name, List<SourceSpec> sources) {
+        return FormerStoreDirectories.ofLost(catalog, name, sources, directory)
+                .map(former -> sources.stream()
+                        .map(source -> isAbsolute(source.location())
+                                ? source
+                                : source.at(former.resolve(source.location())
+                                        .normalize()
+                                        .toString()))
+                        .toList())
+                .orElse(sources);
+    }
 
     static boolean isAbsolute(String location) {
         return ABSOLUTE.matcher(location).lookingAt();
@@ -50,7 +70,7 @@ final class StoreDirectory {
 
     private Path pathOf(SourceSpec source, Supplier<String> clusterId) {
         if (directory == null) {
-            directory = Path.of("fedcat-data", clusterId.get());
+            directory = usualOf(clusterId.get());
         }
         return directory.resolve(source.location()).toAbsolutePath().normalize();
     }

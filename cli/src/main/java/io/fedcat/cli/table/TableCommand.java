@@ -45,6 +45,7 @@ import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.OwnLocations;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
@@ -93,14 +94,20 @@ public final class TableCommand extends CatalogCommand {
             throw ProposalOptions.misuse();
         }
         Definition table = file.read(Definition.class);
-        for (SourceSpec source : table.sources()) {
+        List<SourceSpec> given = stores.asBeforeARestore(catalog(), table.table(), table.sources());
+        if (!given.equals(table.sources())) {
+            note(
+                    "a restore has lost a table of this name, whose locations this one gets. For its rows: fedcat backup export %s DIR"
+                            .formatted(table.table()));
+        }
+        for (SourceSpec source : given) {
             // If the name is taken, the catalog's refusal says more.
             if (stores.isUsedLog(source, this::clusterId) && !exists(table.table())) {
                 throw usedLog(source);
             }
         }
         List<SourceSpec> sources = checked(
-                table.sources().stream()
+                given.stream()
                         .map(source -> stores.resolve(source, this::clusterId))
                         .toList(),
                 probe);
@@ -120,7 +127,7 @@ public final class TableCommand extends CatalogCommand {
                                 table.partitionBy(),
                                 table.sortBy()))),
                 "Created " + table.table());
-        postNamePlate(table.table());
+        NamePlating.post(catalog(), StoreSettings.ofThisProcess(), table.table());
     }
 
     @Command(description = "List the tables, of one namespace or of all.")
@@ -294,7 +301,13 @@ public final class TableCommand extends CatalogCommand {
                 : Path.of(given).toAbsolutePath().normalize().toString();
         Relocation relocation = new Relocation(editor(notice), name, source, location);
         report(
-                saved(unchecked ? relocation.unchecked() : relocation.checked(RelocationCheck::require)),
+                saved(
+                        unchecked
+                                ? relocation.unchecked()
+                                : relocation.checked((before, relocated) -> RelocationCheck.require(
+                                        before,
+                                        relocated,
+                                        catalog().catalogTag().join().restoredAt()))),
                 "Relocated " + source);
     }
 
@@ -521,18 +534,5 @@ public final class TableCommand extends CatalogCommand {
 
     private void report(Outcome.Saved<Receipt.Committed> saved, String done) {
         print(saved, done + " at version " + saved.receipt().version() + ".");
-    }
-
-    /** Only where the store has just taken a marker. The table is created whatever happens here. */
-    private void postNamePlate(TableName name) {
-        Table table = catalog()
-                .cut(name)
-                .<@Nullable Table>handle((cut, failure) -> cut == null ? null : cut.table())
-                .join();
-        if (table != null && table.editStore().map(Source::marker).isPresent()) {
-            try (Stores stores = new Stores()) {
-                stores.postNamePlate(table);
-            }
-        }
     }
 }

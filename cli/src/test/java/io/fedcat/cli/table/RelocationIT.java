@@ -146,6 +146,11 @@ class RelocationIT {
             Path moved = Files.move(old, dir.resolve("moved"));
             Files.delete(moved.resolve("fedcat/%s/bad-records/%s"
                     .formatted(Tenancy.of(empty, empty.source("files")).directoryName(), bad)));
+            // As a release left it whose receipts were no copies.
+            Files.write(
+                    moved.resolve("fedcat/%s/metadata/bad-records-%s"
+                            .formatted(Tenancy.of(empty, empty.source("files")).directoryName(), bad)),
+                    new byte[0]);
             assertThatExceptionOfType(StoreException.class)
                     .isThrownBy(() ->
                             RelocationCheck.require(empty, empty.source("files").at(moved.toString())))

@@ -9,6 +9,9 @@ import java.util.Optional;
  * @param restoredAt the version at which the catalog began after its last restore, or 0 if it has had none
  */
 public record ProgressList(long tableId, long restoredAt, List<Entry> notes) {
+    /** The id of the note that every salvage sets. */
+    public static final String LAST_SALVAGE = "salvage:last";
+
     public ProgressList {
         notes = List.copyOf(notes);
     }

@@ -10,6 +10,7 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.server.monitor.TableMonitor;
@@ -40,6 +41,12 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
             if (collected.id() < catalog.tag().restoredAt() && catalog.level().has(FormatLevel.LEVEL_12)) {
                 // An earlier 'backup discard' needs only this, and would give the kept rows up uncounted.
                 query.client().requireOfClient(FormatLevel.LEVEL_12, "the retention of a restored table");
+            }
+            if (!query.client().has(FormatLevel.LEVEL_12)
+                    && catalog.progress(query.table())
+                            .find(ProgressList.LAST_SALVAGE)
+                            .isPresent()) {
+                query.client().requireOfClient(FormatLevel.LEVEL_12, "the retention of a salvaged table");
             }
         }
         if (query.kind() == Query.Kind.ROW_COUNTS && catalog.hasRowsOfOtherAuthors(query.table())) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.retention.Retention;
 import java.util.List;
 
 /** What a file store's listings have for its table, in use or not. It is for one purge, and remembers where the store has been. */
@@ -16,4 +17,7 @@ public interface FileInventory {
 
     /** A front's converted copies have no origins, so they go with the files that they were made of. */
     void deleteCopiesOfDeletedFiles();
+
+    /** Erases the cache at the former locations, and the metadata there that none of these retained versions needs. */
+    void emptyFormerLocations(List<Retention.Store> retained);
 }

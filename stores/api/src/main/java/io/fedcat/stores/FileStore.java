@@ -197,6 +197,8 @@ public interface FileStore extends Store {
 
     NamePlates namePlates();
 
+    RescuedRows rescuedRows();
+
     BadRecordFiles badRecords();
     /** The numbers, from 0, of the rows of an attached file that its snapshot's delete files name. The caller must not change them. */
     RoaringBitmap ownersDeletes(Snapshot attached, DataFile file);
@@ -213,11 +215,11 @@ public interface FileStore extends Store {
 
     /**
      * Writes a snapshot with the same files, whose manifests say nothing of those that were replaced. Their entries have the least and
-     * greatest values of rows that were {@linkplain #dropDead dropped}.
+     * greatest values of rows that were {@linkplain #dropDead dropped}. It names no manifest at a former location.
      */
     Snapshot scrub(long token, Projection columns, Snapshot base);
 
-    /** The token of the last {@link #scrub}, or 0. It is empty if rows have been dropped since. */
+    /** The token of the last {@link #scrub}, or 0. It is empty if rows have been dropped since, or a manifest lies at a former location. */
     OptionalLong scrubbedAt(Snapshot snapshot);
 
     /** The rows of a file of the {@link #inventory}, with no column. */
@@ -276,6 +278,9 @@ public interface FileStore extends Store {
      * @throws io.fedcat.stores.error.FencedException if a later restore has taken the store over
      */
     void discardKept(long version);
+
+    /** Precedes {@link #discardKept}. It notes which files that gives up, for {@link KeptRows#wasDiscarded}. */
+    void noteDiscarded(FileBounds shown);
 
     /**
      * Notes durably that a cut showed this many rows here, before a collector frees their other copies. A note under a higher token

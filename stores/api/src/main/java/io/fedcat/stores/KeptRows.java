@@ -32,6 +32,9 @@ public interface KeptRows {
     /** Takes the keys of a log's record that no column reads, but that one may have read before. They matter only if its row is not shown. */
     default void addUnread(Kept keys) {}
 
+    /** Says that a discard has given up the rows of a file, before a later restore or salvage kept it again. */
+    default void wasDiscarded(String place) {}
+
     /** Says that some rows of a file or a SQL table could not be read. Others of its rows may have been added. */
     void unreadable(String place, String why);
 }

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.hold.Board;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,12 @@ public final class Notices {
     private static final int KEPT = 100;
 
     private static final String SAVED = "-saved-";
+
+    /** A saved relocation whose new location was given a note of its {@link #ARRIVAL}. */
+    private static final String LEFT = SAVED + "left-";
+
+    /** Such a note is no notice. It cancels those of the same or an earlier version that say that the source has left. */
+    private static final String ARRIVAL = "arrived-";
 
     private final Board board;
     private final String prefix;
@@ -52,9 +59,36 @@ public final class Notices {
         return post(version, "-", text);
     }
 
-    /** For a change that has been saved at this version. */
-    public void postSaved(long version, String text) {
-        removeSupersededBy(post(version - 1, SAVED, text));
+    /** For the old location of a relocation that has been saved at this version. */
+    public void postLeft(long version, String text) {
+        removeSupersededBy(post(version - 1, LEFT, text));
+    }
+
+    /** Notes that the source rightly has this location as of a version. */
+    public void postArrived(long version) {
+        List<String> earlier =
+                arrivals().filter(name -> versionOfArrival(name) < version).toList();
+        board.post(prefix + ARRIVAL + version + "-" + UUID.randomUUID(), new byte[0]);
+        if (!earlier.isEmpty()) {
+            board.remove(earlier);
+        }
+    }
+
+    /** The last relocation that took the source away from here since the table's last restore, unless it has come back. */
+    public Optional<Notice> departure(Table table, List<Notice> all) {
+        return all.stream()
+                .filter(notice -> notice.name().contains(LEFT) && notice.version() >= table.restoredAt())
+                .reduce((older, newer) -> newer)
+                .filter(left -> arrivals().noneMatch(name -> versionOfArrival(name) > left.version()));
+    }
+
+    private Stream<String> arrivals() {
+        return board.read().keySet().stream()
+                .filter(name -> name.matches(Pattern.quote(prefix + ARRIVAL) + "\\d{1,18}-.*"));
+    }
+
+    private long versionOfArrival(String name) {
+        return Long.parseLong(name.substring((prefix + ARRIVAL).length()).replaceFirst("-.*", ""));
     }
 
     private Notice post(long version, String infix, String text) {

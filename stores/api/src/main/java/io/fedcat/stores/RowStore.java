@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -98,11 +99,21 @@ public interface RowStore extends LaneStore {
     List<OriginRun> origins(LaneRange range, boolean deletedToo);
 
     /**
+     * As {@link #origins}, but with values. A version that does not fit the columns has none, and a damaged one is left out.
+     *
+     * @param earlierToo whether to give the versions that only earlier revisions show too, until they are collected
+     */
+    void forEachVersion(LaneRange range, boolean earlierToo, Projection columns, Consumer<Row> action);
+
+    /**
      * {@linkplain #kept Keeps} a copy of a range in which there are rows that were handed off but not copied.
      *
      * @param version of the catalog that asks
      */
     void keepUncopied(long version, LaneRange range);
+
+    /** The ranges of those copies, until a discard. */
+    List<LaneRange> uncopied();
 
     /**
      * Deletes what is {@linkplain #kept kept}, and lets the collector into the lanes that are as a restore found them.

@@ -17,8 +17,12 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.propose.LogSample;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +43,7 @@ public final class Stores implements AutoCloseable {
     private final boolean sharesThreads;
     private final DeadRows deadRows = new DeadRows(this);
     private final HiddenRows hiddenRows = new HiddenRows(this);
+    private final Map<Store, Long> postedSchemas = Collections.synchronizedMap(new WeakHashMap<>());
 
     public Stores() {
         this(StoreSettings.ofThisProcess());
@@ -251,13 +256,51 @@ public final class Stores implements AutoCloseable {
         }
     }
 
-    /** See {@link NamePlates}. If it fails, the table's next collector does it. */
-    public void postNamePlate(Table table) {
+    /** Those at the location of a row store, or of a file store that fedcat writes to. */
+    public NamePlates namePlates(Tenancy tenancy) {
+        return tenancy.kind() == SourceKind.ROWS
+                ? platesOfRows(tenancy)
+                : ((FileStore) opened.get(tenancy, this::open)).namePlates();
+    }
+
+    /** Those at the locations of all of a table's own row and file stores, by the ids of their schemas. */
+    public Map<Long, NamePlates.Plate> namePlatesAround(Table table) {
+        Map<Long, NamePlates.Plate> plates = new TreeMap<>();
+        table.sources().stream()
+                .filter(source -> source.kind() != SourceKind.LOG && !source.showsAttachedTable())
+                .forEach(source ->
+                        plates.putAll(namePlates(Tenancy.of(table, source)).all()));
+        return plates;
+    }
+
+    private RowStorePlates platesOfRows(Tenancy tenancy) {
+        // Opening refuses a location that this process may not use.
+        Store shared = opened.get(tenancy.ofNamesakes(), this::open);
+        return tenancy.location().isLocal()
+                ? new RowStorePlates(
+                        new PlateDirectory(tenancy.location()
+                                .path()
+                                .resolve("fedcat-tables")
+                                .resolve(tenancy.ofNamesakes().directoryName())),
+                        any -> {})
+                : new RowStorePlates(shared.noticeBoard(), shared::vacate);
+    }
+
+    /**
+     * See {@link NamePlates}. Every writer calls it first, so a store's plate knows the fields of all its rows. It asks the store once for each schema.
+     * If that fails, the next writer or collector does it.
+     */
+    public void postNamePlate(Table table, Source source) {
+        if (source.kind() == SourceKind.LOG || source.showsAttachedTable()) {
+            return;
+        }
         try {
-            table.editStore().ifPresent(home -> {
-                requireMarker(table, home);
-                files(table, home).namePlates().post(table);
-            });
+            Store store = open(table, source);
+            if (postedSchemas.getOrDefault(store, 0L) != table.schema().id()) {
+                requireMarker(table, source);
+                namePlates(Tenancy.of(table, source)).post(table);
+                postedSchemas.put(store, table.schema().id());
+            }
         } catch (StoreException e) {
             System.getLogger(Stores.class.getName())
                     .log(System.Logger.Level.DEBUG, "Could not post the name of " + table.name(), e);
@@ -275,7 +318,12 @@ public final class Stores implements AutoCloseable {
 
     /** See {@link Store#vacate}. */
     public long vacate(CatalogId catalogId, TableName table, Retention.Departed source) {
-        return open(catalogId, table, source).vacate(source);
+        Store store = open(catalogId, table, source);
+        long bytes = store.vacate(source);
+        if (source.kind() == SourceKind.ROWS && store.traces(Long.MAX_VALUE).equals(Traces.NONE)) {
+            platesOfRows(Tenancy.of(catalogId, table, source)).remove(source);
+        }
+        return bytes;
     }
 
     /**

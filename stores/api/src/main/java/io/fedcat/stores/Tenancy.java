@@ -1,5 +1,7 @@
 package io.fedcat.stores;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneBounds;
@@ -10,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.StoreException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +91,16 @@ public record Tenancy(
         return retention.stores().stream()
                 .filter(store -> store.kind() == kind && (kind == SourceKind.LOG ? mayBeSameLog(store) : isOwn(store)))
                 .toList();
+    }
+
+    /** Stands for the table's name in the names of a store. */
+    public String digestOfName() {
+        return HexFormat.of().formatHex(Sha256.of(table.toString().getBytes(UTF_8)), 0, 16);
+    }
+
+    /** What all the tables of this name share at the location. No table has the id 0. */
+    Tenancy ofNamesakes() {
+        return new Tenancy(catalogId, table, 0, "t" + digestOfName(), kind, location);
     }
 
     private boolean isOwn(Retention.Store store) {

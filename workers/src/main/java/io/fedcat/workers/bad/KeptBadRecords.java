@@ -3,20 +3,26 @@ package io.fedcat.workers.bad;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,7 +41,11 @@ public final class KeptBadRecords {
     private @Nullable String doubt;
     private final BadRecordFiles files;
     private final List<String> names;
-    private final List<String> settled = new ArrayList<>();
+    private final List<BadRecordFiles> ofLostNamesakes;
+    private final NavigableMap<Long, IssuedOrigins> backups = new TreeMap<>();
+
+    /** Each deletes one file. */
+    private final List<Runnable> settled = new ArrayList<>();
 
     public KeptBadRecords(WorkerContext context) {
         this.context = context;
@@ -49,6 +59,13 @@ public final class KeptBadRecords {
         this.names = files.names();
         this.liveTokens = catalog.claims().stream().map(Claim::token).collect(Collectors.toSet());
         this.table = catalog.table();
+        this.ofLostNamesakes = new TableRecovery(context).badRecordsOfLostNamesakes();
+        if (table.restoredAt() > 0) {
+            backups.putAll(context.stores()
+                    .files(table, Editor.homeOf(table))
+                    .savedEdits()
+                    .beginnings());
+        }
         this.wasSaved = deadIn(table.edits().ofOrigins());
         this.wasScreened = deadIn(
                 table.edits().ofOrigins().stream().filter(DeadFile::wasScreened).toList());
@@ -82,7 +99,8 @@ public final class KeptBadRecords {
                 continue;
             }
             List<BadRecord> saved = all.stream()
-                    .filter(record -> (name.contains(DeadFile.SCREENED) ? wasScreened : wasSaved).test(record.origin()))
+                    .filter(record -> (name.contains(DeadFile.SCREENED) ? wasScreened : wasSaved).test(record.origin())
+                            || wasLostByARestore(name, record.origin()))
                     .toList();
             for (BadRecord record : saved) {
                 if (seen.add(record.origin())) {
@@ -92,17 +110,48 @@ public final class KeptBadRecords {
             // What was set aside after the backup of a restored table may have no other copy.
             boolean isWhole = saved.size() == all.size() && (doubt == null || !isUnderWay(name));
             if (isWhole || (!isUnderWay(name) && tokenOf(name) >= table.restoredAt())) {
-                settled.add(name);
+                settled.add(() -> files.delete(name));
+            }
+        }
+        return seen.build().size()
+                + ofLostNamesakes.stream()
+                        .mapToLong(lost -> forEachOf(lost, action, onUnreadable))
+                        .sum();
+    }
+
+    private long forEachOf(
+            BadRecordFiles lost, Consumer<BadRecord> action, Consumer<MissingDataException> onUnreadable) {
+        DeadSet.Builder seen = new DeadSet.Builder();
+        for (String name : lost.names()) {
+            try {
+                lost.read(name).stream()
+                        .filter(record -> seen.add(record.origin()))
+                        .forEach(action);
+                settled.add(() -> lost.delete(name));
+            } catch (MissingDataException e) {
+                onUnreadable.accept(e);
             }
         }
         return seen.build().size();
+    }
+
+    /** Whether the record came after the backup that was restored, and the table will never meet it again. */
+    private boolean wasLostByARestore(String file, Origin origin) {
+        Map.Entry<Long, IssuedOrigins> backup = backups.higherEntry(tokenOf(file));
+        return tokenOf(file) < table.restoredAt()
+                && (backup == null || !backup.getValue().showed(origin))
+                && table.find(origin.source())
+                        .filter(log -> log.kind() == SourceKind.LOG)
+                        .map(log -> origin.lane() < log.lanes().count()
+                                && origin.position() < log.lanes().start().get(origin.lane()))
+                        .orElse(true);
     }
 
     /** Deletes the files whose records {@link #forEach} has passed on, and those of commits that were never saved. */
     public void discard() {
         // To a catalog that has gone back, a saved commit looks like one that never was.
         ConfirmedRows.requireShown(context, table, Editor.homeOf(table), new TableClient(context).version());
-        settled.forEach(files::delete);
+        settled.forEach(Runnable::run);
         settled.clear();
     }
 

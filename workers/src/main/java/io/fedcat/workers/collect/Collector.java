@@ -29,6 +29,7 @@ import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +74,14 @@ public final class Collector extends Worker {
 
     @Override
     public boolean round() {
+        try {
+            return collectAll();
+        } catch (CopyCheck.Outdated e) {
+            return true;
+        }
+    }
+
+    private boolean collectAll() {
         collected.clear();
         Retention retention = catalog.retention();
         context.report(Step.SURVEYED, "", 0, "the horizon is at version " + retention.horizon());
@@ -206,7 +215,10 @@ public final class Collector extends Worker {
         // If the log was truncated since the survey, the retention's positions name records that never moved.
         // The cut is read again, because another collector may have trimmed past the survey's.
         Optional<Table> now = catalog.tableUnlessDropped()
-                .filter(same -> same.schema().id() == table.schema().id());
+                .filter(same -> same.id() == table.id() && same.restoredAt() == table.restoredAt())
+                .filter(same -> same.find(source.name())
+                        .filter(later -> isSameLog(source, later))
+                        .isPresent());
         if (now.isEmpty()) {
             return 0;
         }
@@ -224,6 +236,15 @@ public final class Collector extends Worker {
         collected.add(source.name());
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
+    }
+
+    /** A source that is attached again gets new fields for all columns. */
+    private static boolean isSameLog(Source log, Source later) {
+        return later.kind() == SourceKind.LOG
+                && later.location().equals(log.location())
+                && (log.lanes().identity() == null
+                        || log.lanes().identity().equals(later.lanes().identity()))
+                && !Collections.disjoint(Set.copyOf(log.mapping()), later.mapping());
     }
 
     /**
@@ -299,7 +320,7 @@ public final class Collector extends Worker {
                 log.forgetCheckedForCopies(source.version());
             }
         }
-        return new Vacated(store, store.vacate(source), null);
+        return new Vacated(store, context.stores().vacate(retention.catalogId(), context.table(), source), null);
     }
 
     private static boolean isTableRetained(Retention.Departed source, Retention retention) {

@@ -17,13 +17,16 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.TableClient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,8 +36,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,15 +48,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog believes a mover about what it has copied. So before the collector frees what has left a log or a row store, this looks
- * for each of those rows in the rest of the table, and has the store keep any that are missing until a discard. It checks all that has
+ * for each of those rows in the rest of the table, and has the store keep any that are missing or altered until a discard. It checks all that has
  * moved, without waiting for the horizon, since the copies are then the newest rows and the quickest to find.
  */
 final class CopyCheck {
     /** In place of a position. */
     private static final long NONE = Long.MAX_VALUE;
 
-    /** Rows of other logs, and those that have moved since the cut, lie among the copies. */
-    private static final int NEWEST_ROWS_PER_POSITION = 4;
+    private static final long MOST_BYTES_OF_FINGERPRINTS = Runtime.getRuntime().maxMemory() / 128;
 
     private final WorkerContext context;
     private final TableClient catalog;
@@ -64,7 +68,10 @@ final class CopyCheck {
 
     private final Set<Retention.Departed> triedFormerLogs = new HashSet<>();
 
-    private long schemaId;
+    private List<Object> reading = List.of();
+
+    /** The check was overtaken by a change of the schema or by the horizon, so the round must begin again. */
+    static final class Outdated extends RuntimeException {}
 
     CopyCheck(WorkerContext context) {
         this.context = context;
@@ -263,12 +270,12 @@ final class CopyCheck {
     }
 
     private LaneVector checkedOf(Table table, Source source, Retention retention) {
-        long now = Math.max(table.schema().id(), table.restoredAt());
-        if (now != schemaId) {
+        List<Object> now = readingOf(table);
+        if (!now.equals(reading)) {
             // A name may stand for another source now.
             checked.clear();
             unnoted.clear();
-            schemaId = now;
+            reading = now;
         }
         return checked.getOrDefault(source.name(), Tenancy.of(table, source).attachedAt(retention))
                 .edit(source.lanes().count())
@@ -285,8 +292,7 @@ final class CopyCheck {
                 .filter(range -> range.length() > 0)
                 .toList();
         Origins missing =
-                recordsIn(table, source, log.skipsPositions() ? withoutAllCopies(table, source, moved) : moved);
-        search(table, source, missing, retention);
+                uncopied(table, source, moved, retention, (ranges, values) -> recordsIn(table, source, ranges, values));
         if (!missing.isEmpty()) {
             keepRecords(table, source, missing, noted, retention);
         }
@@ -296,56 +302,92 @@ final class CopyCheck {
     }
 
     /**
-     * The parts of these ranges in which some position has no copy among the table's newest rows. Only there must the log be asked which
-     * positions have records, and for most topics there is no such part.
+     * The origins of those rows of some ranges that the rest of the table lacks, or has only with other values.
+     *
+     * @param read gives the origins in some of the ranges, and notes their values
      */
-    private List<LaneRange> withoutAllCopies(Table table, Source log, List<LaneRange> ranges) {
-        if (ranges.isEmpty()) {
-            return ranges;
+    private Origins uncopied(
+            Table table,
+            Source source,
+            List<LaneRange> moved,
+            Retention retention,
+            BiFunction<List<LaneRange>, Fingerprints, Origins> read) {
+        Origins all = new Origins();
+        long positions = moved.stream().mapToLong(LaneRange::length).sum();
+        if (positions == 0) {
+            return all;
         }
-        Origins positions = new Origins();
-        ranges.forEach(range -> positions.addRun(log.name(), range));
-        new CopySearch(context.stores(), log, formerNamesOf(log), positions)
-                .runAmongNewest(
-                        table,
-                        NEWEST_ROWS_PER_POSITION
-                                * ranges.stream().mapToLong(LaneRange::length).sum());
-        return ranges.stream()
-                .flatMap(range -> {
-                    List<LaneRange> runs = positions.runsOf(log.name(), range.lane());
-                    return runs.isEmpty()
-                            ? Stream.empty()
-                            : Stream.of(range.onFrom(runs.get(0).from())
-                                    .upTo(runs.get(runs.size() - 1).to()));
-                })
-                .toList();
+        ColumnHistory history = historyOf(table, source, moved, retention);
+        long slices = 1 + positions / (MOST_BYTES_OF_FINGERPRINTS / new Fingerprints(history, moved).bytesPerRow());
+        for (long slice = 0; slice < slices; slice++) {
+            // Each takes a part of every lane, as a file does.
+            List<LaneRange> ranges = new ArrayList<>();
+            for (LaneRange range : moved) {
+                long length = range.length() / slices + 1;
+                if (slice * length < range.length()) {
+                    ranges.add(range.onFrom(range.from() + slice * length).upTo(range.from() + (slice + 1) * length));
+                }
+            }
+            Fingerprints values = new Fingerprints(history, ranges);
+            Origins missing = read.apply(ranges, values);
+            search(table, source, missing, values, retention);
+            missing.runsBySource().forEach((name, runs) -> runs.forEach(run -> all.addRun(name, run)));
+        }
+        return all;
     }
 
-    private Origins recordsIn(Table table, Source source, List<LaneRange> ranges) {
+    private ColumnHistory historyOf(Table table, Source source, List<LaneRange> moved, Retention retention) {
+        if (source.mapping().isEmpty()) {
+            return ColumnHistory.ofDetached(table, source);
+        }
+        return checked.containsKey(source.name())
+                ? ColumnHistory.unchanged(table)
+                : ColumnHistory.of(context, table, source, moved, retention);
+    }
+
+    private Origins recordsIn(Table table, Source source, List<LaneRange> ranges, Fingerprints values) {
         LogStore log = context.stores().log(table, source);
+        Projection columns = context.stores().deadRows().pastDeadMisfits(table, CopySearch.columnsOf(table, source));
         Origins records = new Origins();
-        if (!log.skipsPositions()) {
-            ranges.forEach(range -> records.addRun(source.name(), range));
-        } else if (!ranges.isEmpty()) {
-            Function<LaneRange, RowReader> open = log.prefetch(ranges, Projection.of(table, source, List.of()))
-                    .andThen(BatchReader::rows);
-            ranges.forEach(range -> addRecords(source, range, open, records));
+        forEachRecord(
+                log,
+                ranges,
+                columns,
+                records,
+                record -> values.add(record.origin().lane(), record));
+        if (log.skipsPositions() && source.mapping().isEmpty()) {
+            // It may have had rows that fit only its forgotten mapping.
+            records = new Origins();
+            forEachRecord(log, ranges, Projection.of(table, source, List.of()), records, record -> {});
         }
         return records;
     }
 
-    private static void addRecords(Source log, LaneRange range, Function<LaneRange, RowReader> open, Origins records) {
-        AtomicLong next = new AtomicLong(range.from());
-        try {
-            FittingRows.readWhile(range, open, record -> {
-                records.add(record.origin());
-                next.set(record.position() + 1);
-                return true;
-            });
-        } catch (MissingDataException hasAHole) {
-            // Any of the other positions may have a record.
-            if (next.get() < range.to()) {
-                records.addRun(log.name(), range.onFrom(next.get()));
+    /** @param records is given each position that may have been a row */
+    private static void forEachRecord(
+            LogStore log, List<LaneRange> ranges, Projection columns, Origins records, Consumer<Row> action) {
+        Function<LaneRange, RowReader> open = log.prefetch(ranges, columns).andThen(BatchReader::rows);
+        boolean skips = log.skipsPositions();
+        for (LaneRange range : ranges) {
+            AtomicLong next = new AtomicLong(range.from());
+            LongConsumer seen = position -> {
+                if (skips) {
+                    records.add(new Origin(columns.source(), range.lane(), position));
+                    next.set(position + 1);
+                }
+            };
+            boolean mayHaveMore = !skips;
+            try {
+                FittingRows.readEach(
+                        range,
+                        open,
+                        action.andThen(record -> seen.accept(record.position())),
+                        tooLong -> seen.accept(tooLong.position()));
+            } catch (MissingDataException hasAHole) {
+                mayHaveMore = true;
+            }
+            if (mayHaveMore && next.get() < range.to()) {
+                records.addRun(columns.source(), range.onFrom(next.get()));
             }
         }
     }
@@ -412,9 +454,26 @@ final class CopyCheck {
                 .filter(lane -> known.get(lane) < source.lanes().start().get(lane))
                 .mapToObj(lane -> movedOf(source, lane, Math.max(known.get(lane), store.firstPosition(lane))))
                 .toList();
-        Origins missing = new Origins();
-        moved.forEach(range -> forEachRun(store, range, missing::add));
-        search(table, source, missing, retention);
+        Origins missing = uncopied(
+                table,
+                source,
+                moved,
+                retention,
+                (ranges, values) -> rowsIn(store, CopySearch.columnsOf(table, source), ranges, values));
+        if (!missing.isEmpty()) {
+            long attachedAt = source.mapping().stream()
+                    .mapToLong(field -> field.choice().since())
+                    .min()
+                    .orElse(0);
+            for (LaneRange discarded : DiscardedRanges.in(store, Math.max(attachedAt, table.restoredAt()))) {
+                moved.stream()
+                        .filter(range -> range.lane() == discarded.lane())
+                        .forEach(range -> forEachRun(
+                                store,
+                                range.onFrom(discarded.from()).upTo(discarded.to()),
+                                run -> missing.removeRun(run.first().source(), run.entered())));
+            }
+        }
         for (LaneRange range : moved) {
             LongSummaryStatistics positions = new LongSummaryStatistics();
             if (!missing.isEmpty()) {
@@ -433,6 +492,21 @@ final class CopyCheck {
         }
     }
 
+    private static Origins rowsIn(RowStore store, Projection columns, List<LaneRange> ranges, Fingerprints values) {
+        Origins rows = new Origins();
+        for (LaneRange range : ranges) {
+            forEachRun(store, range, rows::add);
+            for (long from = range.from(); from < range.to(); from += CopySearch.PAGE) {
+                store.forEachVersion(
+                        range.onFrom(from).upTo(from + CopySearch.PAGE),
+                        false,
+                        columns,
+                        row -> values.add(range.lane(), row));
+            }
+        }
+        return rows;
+    }
+
     private static void forEachRun(RowStore store, LaneRange range, Consumer<OriginRun> action) {
         for (long from = range.from(); from < range.to(); from += CopySearch.PAGE) {
             store.origins(range.onFrom(from).upTo(from + CopySearch.PAGE), false)
@@ -440,24 +514,53 @@ final class CopyCheck {
         }
     }
 
-    private void search(Table table, Source source, Origins missing, Retention retention) {
+    private void search(Table table, Source source, Origins missing, Fingerprints values, Retention retention) {
         if (missing.isEmpty()) {
             return;
         }
-        CopySearch search = new CopySearch(context.stores(), source, formerNamesOf(source), missing);
-        search.run(() -> catalog.tableUnlessDropped()
-                .filter(same -> same.id() == table.id())
-                .orElse(table));
+        CopySearch search = new CopySearch(context.stores(), source, formerNamesOf(source), missing, values);
+        try {
+            // Copies must be read under the schema that their sources were.
+            search.run(() -> newest(table).orElse(table));
+        } catch (StoreException e) {
+            throw newest(table).isEmpty() ? new Outdated() : e;
+        }
+        if (!missing.isEmpty() && newest(table).isEmpty()) {
+            throw new Outdated();
+        }
         if (source.kind() == SourceKind.LOG && !missing.isEmpty()) {
             for (Retention.Departed former : Salvages.formerRowStores(table, retention)) {
                 try {
                     Store store = context.stores().open(retention.catalogId(), table.name(), former);
-                    search.searchFormer((RowStore) store, retention.version());
+                    search.searchFormer(
+                            (RowStore) store,
+                            CopySearch.columnsOf(table, asSource(former, LaneBounds.NONE)),
+                            retention.version());
                 } catch (StoreException perhapsGoneForGood) {
                     // What only that store could have shown is kept.
                 }
             }
         }
+    }
+
+    /** All that decides how the table's own stores are read. A schema's id also changes with each snapshot of a followed table. */
+    private static List<Object> readingOf(Table table) {
+        return List.of(
+                table.id(),
+                table.restoredAt(),
+                Optional.ofNullable(table.schema().recordFormat()),
+                table.sources().stream()
+                        .filter(source -> !source.showsAttachedTable())
+                        .map(source -> List.of(source.name(), source.location(), source.mapping()))
+                        .toList());
+    }
+
+    /** It is empty if the table is read in another way by now. */
+    private Optional<Table> newest(Table table) {
+        Table now = catalog.tableUnlessDropped()
+                .filter(same -> same.id() == table.id())
+                .orElse(table);
+        return Optional.of(now).filter(same -> readingOf(same).equals(readingOf(table)));
     }
 
     private List<FormerSource> formerNamesOf(Source source) {

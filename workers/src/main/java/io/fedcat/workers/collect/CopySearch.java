@@ -17,6 +17,7 @@ import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.OriginTally;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.origin.DefaultMapping;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.ConfirmedRows;
 import java.util.ArrayDeque;
@@ -25,13 +26,16 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Looks for the origins of rows that have left a source, in the stores that they can have moved to. It begins with the newest files
+ * Looks for copies of rows that have left a source, in the stores that they can have moved to. It begins with the newest files
  * and positions and ends once it has found all, so it reads the whole table only if one is missing.
  */
 final class CopySearch {
@@ -42,45 +46,68 @@ final class CopySearch {
     private final Source from;
     private final List<FormerSource> formerNames;
     private final Origins wanted;
+    private final Fingerprints values;
     private final Set<String> filesRead = new HashSet<>();
 
     private record File(Source source, DataFile data) {}
 
     /** What is still to be read of a lane of a row store. */
-    private record Unread(RowStore store, LaneRange range) {}
+    private record Unread(RowStore store, Projection columns, LaneRange range) {}
 
     /**
      * @param formerNames under which the table has had the same log
-     * @param wanted loses each origin that is found
+     * @param wanted loses each origin that is found with its values
      */
-    CopySearch(Stores stores, Source from, List<FormerSource> formerNames, Origins wanted) {
+    CopySearch(Stores stores, Source from, List<FormerSource> formerNames, Origins wanted, Fingerprints values) {
+        this.values = values;
         this.formerNames = formerNames;
         this.stores = stores;
         this.from = from;
         this.wanted = wanted;
     }
 
+    /** A detached source is read by the default mapping. If it had another, its rows may seem altered, and are then kept. */
+    static Projection columnsOf(Table table, Source source) {
+        return Projection.all(
+                table,
+                source.mapping().isEmpty()
+                        ? new Source(
+                                source.name(),
+                                source.kind(),
+                                source.location(),
+                                0,
+                                DefaultMapping.of(table, source.kind()),
+                                source.bounds())
+                        : source);
+    }
+
     /** @param newest gives the table as of each call */
     void run(Supplier<Table> newest) {
-        search(newest.get(), from.kind() == SourceKind.LOG, Long.MAX_VALUE);
+        search(newest.get(), from.kind() == SourceKind.LOG);
         if (!wanted.isEmpty()) {
             // Rows may have moved on to the files, and been collected from their row store, since the first cut.
-            search(newest.get(), false, Long.MAX_VALUE);
+            search(newest.get(), false);
         }
     }
 
-    /** Gives up after about so many rows. */
-    void runAmongNewest(Table table, long mostRows) {
-        search(table, true, mostRows);
-    }
-
     /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
-    void searchFormer(RowStore store, long version) {
+    void searchFormer(RowStore store, Projection columns, long version) {
         for (int lane : store.confirmedRevisions(version).keySet()) {
+            LongSummaryStatistics ends = new LongSummaryStatistics();
             readWholeLane(store, lane, run -> {
-                found(run);
-                return !wanted.isEmpty();
+                ends.accept(run.position() + run.length());
+                return true;
             });
+            Deque<Unread> pages = new ArrayDeque<>();
+            if (ends.getCount() > 0) {
+                pages.add(new Unread(
+                        store,
+                        columns,
+                        new LaneRange(lane, 0, ends.getMax(), Long.MAX_VALUE).onFrom(store.firstPosition(lane))));
+            }
+            while (!wanted.isEmpty() && !pages.isEmpty()) {
+                readLastPage(pages);
+            }
         }
     }
 
@@ -94,14 +121,14 @@ final class CopySearch {
         }
     }
 
-    private void search(Table table, boolean rowStoresToo, long mostRows) {
+    private void search(Table table, boolean rowStoresToo) {
         passOverDead(stores.deadRows().of(table));
         Deque<File> files = newestFiles(table);
         Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
         // Nothing says which kind of store the rows went to, so both get the same effort.
         long fileRows = 0;
         long lanePositions = 0;
-        while (!wanted.isEmpty() && fileRows + lanePositions < mostRows && !(files.isEmpty() && lanes.isEmpty())) {
+        while (!wanted.isEmpty() && !(files.isEmpty() && lanes.isEmpty())) {
             if (lanes.isEmpty()
                     || (!files.isEmpty() && fileRows + files.getFirst().data().rows() <= lanePositions)) {
                 fileRows += read(table, files.removeFirst());
@@ -128,31 +155,51 @@ final class CopySearch {
     }
 
     private long read(Table table, File file) {
-        Projection none = Projection.of(table, file.source(), List.of());
-        try (BatchReader rows = stores.files(table, file.source()).batches(file.data(), none)) {
-            OriginTally origins = new OriginTally(this::found);
-            for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-                origins.add(batch);
-            }
-            origins.finish();
+        FileStore store = stores.files(table, file.source());
+        AtomicBoolean hasAny = new AtomicBoolean();
+        forEachRun(
+                store.batches(file.data(), Projection.of(table, file.source(), List.of())),
+                (source, run) -> hasAny.setPlain(hasAny.getPlain() || mayBeWanted(source, run)));
+        if (hasAny.getPlain()) {
+            forEachRun(
+                    store.batches(file.data(), Projection.all(table, file.source()))
+                            .map(batch -> batch.filter(row -> values.match(batch.row(row)))),
+                    this::found);
         }
         filesRead.add(file.data().path());
         return file.data().rows();
     }
 
-    /** A row that has been deleted since had arrived, so it counts. */
+    private static void forEachRun(BatchReader rows, BiConsumer<String, LaneRange> action) {
+        try (rows) {
+            OriginTally origins = new OriginTally(action);
+            for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+                origins.add(batch);
+            }
+            origins.finish();
+        }
+    }
+
+    private boolean mayBeWanted(String source, LaneRange run) {
+        return wanted.hasAnyOf(source, run) || (!formerNames.isEmpty() && wanted.hasAnyOf(from.name(), run));
+    }
+
+    /** A row that has been corrected or deleted since had arrived, so its first version counts. */
     private long readLastPage(Deque<Unread> lanes) {
         Unread lane = lanes.removeFirst();
         LaneRange page = lane.range().onFrom(lane.range().to() - PAGE);
-        lane.store().origins(page, true).forEach(this::found);
+        if (lane.store().origins(page, true).stream()
+                .anyMatch(run -> mayBeWanted(run.first().source(), run.entered()))) {
+            lane.store().forEachVersion(page, true, lane.columns(), row -> {
+                if (values.match(row)) {
+                    found(row.origin());
+                }
+            });
+        }
         if (page.from() > lane.range().from()) {
-            lanes.addLast(new Unread(lane.store(), lane.range().upTo(page.from())));
+            lanes.addLast(new Unread(lane.store(), lane.columns(), lane.range().upTo(page.from())));
         }
         return page.length();
-    }
-
-    private void found(OriginRun run) {
-        found(run.first().source(), run.entered());
     }
 
     private void found(String source, LaneRange entered) {
@@ -201,7 +248,10 @@ final class CopySearch {
                 // What has left the lane but was not collected yet counts too. It has a search of its own.
                 long first = shown.to() == 0 ? 0 : store.firstPosition(lane);
                 if (first < shown.to()) {
-                    lanes.add(new Unread(store, new LaneRange(lane, first, shown.to(), shown.revision())));
+                    lanes.add(new Unread(
+                            store,
+                            Projection.all(table, source),
+                            new LaneRange(lane, first, shown.to(), shown.revision())));
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.fedcat.workers.collect;
 
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
@@ -47,7 +48,10 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
 
     /** Leaves each file store its counts of rows and bad records, which must precede freeing their other copies. Returns whether all took it. */
     boolean confirm() {
-        context.stores().postNamePlate(table);
+        // Without a marker, a row store that was never written may be an empty mount point.
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES || !source.isUnwritten())
+                .forEach(source -> context.stores().postNamePlate(table, source));
         try {
             rowsInFiles.forEach((source, rows) ->
                     context.stores().files(table, table.source(source)).confirm(lastToken, rows));

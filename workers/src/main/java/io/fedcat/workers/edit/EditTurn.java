@@ -61,9 +61,7 @@ public final class EditTurn implements AutoCloseable {
         ConfirmedRows.requireWritable(context, table, home, turn.token());
         // The last editor may have been killed before it could, or there may have been none.
         context.stores().files(table, home).savedEdits().note(turn.token(), table.edits());
-        if (table.edits().count() == 0) {
-            context.stores().postNamePlate(table);
-        }
+
         checked = table;
         return new StagedEdit(context.stores(), table, turn.token(), turn.level());
     }

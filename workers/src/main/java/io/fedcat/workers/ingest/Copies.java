@@ -51,10 +51,11 @@ record Copies(WorkerContext context, Table table, Source source) {
     /** A table that a restore has lost had a row store of its own here, whose rows an export brings into this one. */
     private Stream<Copy> ofLostNamesakes() {
         long restoredAt = Blocking.await(context.client().catalogTag()).restoredAt();
-        return table.editStore().stream()
-                .filter(home -> restoredAt > 0)
-                .flatMap(home -> context.stores().files(table, home).namePlates().all().stream())
+        return Stream.of(table)
+                .filter(any -> restoredAt > 0)
+                .flatMap(present -> context.stores().namePlatesAround(present).values().stream())
                 .map(NamePlates.Plate::tableId)
+                .distinct()
                 .filter(id -> id != table.id() && id < restoredAt)
                 .flatMap(id -> copiesOn(boardOf(id)).filter(copy -> copy.tableId() == id))
                 .filter(copy -> copy.beginning().restoredAt() != restoredAt);

@@ -107,6 +107,12 @@ public final class Origins {
         return run != null && origin.position() < run.getValue();
     }
 
+    public boolean hasAnyOf(String source, LaneRange range) {
+        NavigableMap<Long, Long> ends = runs.get(new Lane(source, range.lane()));
+        Map.Entry<Long, Long> run = ends == null ? null : ends.lowerEntry(range.to());
+        return run != null && range.from() < run.getValue();
+    }
+
     public boolean isEmpty() {
         return runs.isEmpty();
     }

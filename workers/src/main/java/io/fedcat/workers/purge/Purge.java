@@ -18,6 +18,7 @@ import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fold.DeadShare;
 import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.UnknownOutcomeException;
@@ -146,6 +147,11 @@ public final class Purge {
         corrected.search(found);
         if (!dead.isEmpty() || corrected.version() > 0) {
             requireCollected(found);
+            new TableRecovery(context)
+                    .sourcesWithLostNamesakes()
+                    .forEach(source -> found.stuck(
+                            "beside '%s' lie the rows of a table of this name that a restore has lost. To free them: fedcat backup discard %s"
+                                    .formatted(source, context.table())));
             if (found.isEmpty()) {
                 files.eraseCachedBounds(found);
             }

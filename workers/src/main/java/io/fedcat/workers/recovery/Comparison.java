@@ -13,6 +13,7 @@ import io.fedcat.workers.recovery.RowCopy.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -67,6 +68,7 @@ final class Comparison {
     private DeadSet ofLostNamesakes = DeadSet.NONE;
 
     private final SortedMap<String, String> unreadable = new TreeMap<>();
+    private final Set<String> discarded = new HashSet<>();
 
     Comparison(KeptData data) {
         this.data = data;
@@ -120,6 +122,16 @@ final class Comparison {
     /** Ask it once the rows are being passed on. */
     Histories.Answer hasDied(RowCopy copy) {
         return historiesOf(copy.tableId()).hasDied(copy);
+    }
+
+    /** Whether a row that the table shows may be an equal kept one that was added again. Ask it once the rows are being passed on. */
+    boolean mayRepeat(RowCopy shown, RowCopy kept) {
+        return shown.tableId() != kept.tableId() || !historiesOf(kept.tableId()).hadAlready(shown, kept.restoredAt());
+    }
+
+    /** Whether a kept row of an earlier catalog died, or may have, while the table is known to show its own rows. */
+    boolean diedInALostHistory(RowCopy kept) {
+        return !isInDoubt && restores.higher(kept.restoredAt()) != null && hasDied(kept) != Histories.Answer.NO;
     }
 
     ExportColumns columns() {
@@ -191,6 +203,11 @@ final class Comparison {
             }
 
             @Override
+            public void wasDiscarded(String place) {
+                discarded.add(place);
+            }
+
+            @Override
             public void unreadable(String place, String why) {
                 unreadable.putIfAbsent(place, why);
             }
@@ -238,6 +255,7 @@ final class Comparison {
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
                 boolean isOutdated = isInDoubt
+                        || discarded.contains(copy.place())
                         || misfits.contains(copy.origin())
                         || hasDied(copy) != Histories.Answer.NO
                         || newer.stream().anyMatch(row -> isSameRow(row, copy))

@@ -8,12 +8,15 @@ import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
+import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.recovery.Comparison.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,22 +51,34 @@ final class Exporter {
         try (Spill lacking = new Spill();
                 Spill missing = new Spill();
                 Spill other = new Spill();
-                Spill deleted = new Spill()) {
+                Spill deleted = new Spill();
+                Spill died = new Spill()) {
             List<Integer> keys = comparison.columns().keys();
+            List<Integer> all = IntStream.range(
+                            0,
+                            data.table()
+                                    .map(table -> table.schema().columns().size())
+                                    .orElse(0))
+                    .boxed()
+                    .toList();
             // Without a key, only all of its values can show that a loaded row has been loaded again.
-            List<Integer> compared = keys.isEmpty()
-                    ? IntStream.range(
-                                    0,
-                                    data.table()
-                                            .map(table ->
-                                                    table.schema().columns().size())
-                                            .orElse(0))
-                            .boxed()
-                            .toList()
-                    : keys;
+            List<Integer> compared = keys.isEmpty() ? all : keys;
+            Sieve diedValues = new Sieve();
+            Origins named = new Origins();
             Set<String> sources = data.knownSources();
             Sieve lackingKeys = new Sieve();
             comparison.run((verdict, copy) -> {
+                if (copy.kind() == RowCopy.Kind.SHOWN) {
+                    named.add(copy.origin());
+                } else if (!all.isEmpty()
+                        && copy.kind() == RowCopy.Kind.KEPT
+                        && copy.isOfAnEdit()
+                        && comparison.diedInALostHistory(copy)) {
+                    String values = keyOf(copy.values(), all);
+                    diedValues.add(values);
+                    died.add(copy.in(values));
+                }
+
                 // An edit kills the row that it updates too, which only the key can show.
                 boolean mayBeReplaced =
                         verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
@@ -94,11 +109,39 @@ final class Exporter {
                                 })
                                 .add(copy)));
             }
+            if (died.count() > 0) {
+                addShownKeys(data.table().orElseThrow(), all, diedValues, died);
+                addRevived(died, named, other);
+            }
             // The last to appear, since a script may ingest it without looking at the others.
             long others = write(Verdict.OTHER, other);
             long deletions = write(Verdict.DELETED, deleted);
             return new Export(write(Verdict.MISSING, missing), others, deletions, comparison.unreadable());
         }
+    }
+
+    /**
+     * A load that is repeated brings back its rows that had been deleted or updated since, under any origins.
+     *
+     * @param died the dead rows of edits and the table's equal rows, grouped by their values
+     * @param named the table's rows that the export has already
+     */
+    private void addRevived(Spill died, Origins named, Spill into) throws IOException {
+        Deque<RowCopy> equals = new ArrayDeque<>();
+        died.forEachSorted(copy -> {
+            if (!equals.isEmpty() && !equals.getFirst().group().equals(copy.group())) {
+                equals.clear();
+            }
+            if (copy.kind() == RowCopy.Kind.SHOWN) {
+                equals.add(copy);
+            }
+            while (copy.kind() == RowCopy.Kind.KEPT && !equals.isEmpty()) {
+                RowCopy shown = equals.remove();
+                if (shown.isOfAnEdit() && comparison.mayRepeat(shown, copy) && named.add(shown.origin())) {
+                    into.add(shown);
+                }
+            }
+        });
     }
 
     private void addShownKeys(Table table, List<Integer> keys, Sieve wanted, Spill into) {
@@ -107,15 +150,22 @@ final class Exporter {
             String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
             if (wanted.mayHave(key)) {
                 into.add(new RowCopy(
-                        key, RowCopy.Kind.SHOWN, table.id(), row.origin(), "", 0, table.restoredAt(), Map.of()));
+                        key,
+                        RowCopy.Kind.SHOWN,
+                        table.id(),
+                        row.origin(),
+                        "",
+                        0,
+                        table.restoredAt(),
+                        ExportColumns.valuesOf(row, keys)));
             }
         });
     }
 
     private static String keyOf(Map<Integer, Optional<String>> values, List<Integer> keys) {
         return keys.stream()
-                .map(key -> values.getOrDefault(key, Optional.empty()).orElse(""))
-                .map(text -> text.length() + ":" + text)
+                .map(key -> values.getOrDefault(key, Optional.empty()))
+                .map(value -> value.map(text -> text.length() + ":" + text).orElse("-"))
                 .collect(Collectors.joining());
     }
 

@@ -10,6 +10,7 @@ import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.row.Origin;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -108,6 +109,17 @@ final class Histories {
                 ? Answer.YES
                 : cameThrough(origin, earlier);
         return between.stream().map(restore -> cameThrough(origin, restore)).reduce(inEarlier, Answer::and);
+    }
+
+    /** Whether a row that the table shows is known to have been in another history too, and so is no repeat of a row of that history. */
+    boolean hadAlready(RowCopy shown, long history) {
+        List<Long> since = List.copyOf(restores.tailSet(history, false));
+        return !since.isEmpty()
+                && share(shown.origin(), history, shown.restoredAt()) == Answer.YES
+                && since.stream()
+                        .allMatch(restore -> Optional.ofNullable(beginnings.get(restore))
+                                .filter(backup -> backup.showed(shown.origin()))
+                                .isPresent());
     }
 
     private Answer cameThrough(Origin origin, long restore) {

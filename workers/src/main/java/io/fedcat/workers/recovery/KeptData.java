@@ -7,6 +7,7 @@ import io.fedcat.engines.restore.Cuts;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
@@ -26,20 +27,27 @@ import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.Traces;
+import io.fedcat.stores.bad.BadRecordFiles;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.DiscardedRanges;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What restores and salvages have kept in the stores of a table, and in those of its departed sources. */
@@ -51,7 +59,11 @@ final class KeptData implements AutoCloseable {
     private final Stores stores;
     private final boolean isQuarantined;
     private final List<Place> places = new ArrayList<>();
-    private final Map<Long, NamePlates.Plate> lostNamesakes = new HashMap<>();
+    private final long restoredAt;
+    private final Set<Long> lostNamesakes = new HashSet<>();
+
+    /** By the ids of their schemas. */
+    private final NavigableMap<Long, NamePlates.Plate> plates = new TreeMap<>();
 
     /** @param departed is empty for a source that the table has */
     record Place(
@@ -82,13 +94,14 @@ final class KeptData implements AutoCloseable {
         this.cut = unless(
                 Set.of(ErrorCode.UNKNOWN_TABLE), () -> CutSource.newest(catalog).take(List.of(name)));
         this.table = cut.map(held -> held.cut().tables().get(0));
+        this.restoredAt = tag.restoredAt();
         this.isQuarantined = known.isEmpty() && table.isPresent();
         try {
             addPresentSources();
             if (toDiscard) {
                 table.ifPresent(this::takeOverLaterStores);
             }
-            table.ifPresent(present -> addLostNamesakes(present, tag.restoredAt()));
+            table.ifPresent(present -> addLostNamesakes(present, toDiscard));
             for (Retention.Departed source : retention.departed()) {
                 // The store of one that was freed may be gone.
                 if (!source.freed()) {
@@ -96,10 +109,17 @@ final class KeptData implements AutoCloseable {
                     places.add(new Place(source.source(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
                 }
             }
-            if (known.isEmpty() && table.isEmpty()) {
+            if (table.isEmpty()
+                    && retention.stores().isEmpty()
+                    && retention.departed().isEmpty()) {
                 addLogsOfOtherTables(catalog, name);
                 if (places.isEmpty()) {
-                    throw ErrorCode.UNKNOWN_TABLE.exception("expected the name of a table; found %s", name);
+                    throw ErrorCode.UNKNOWN_TABLE.exception(
+                            "expected the name of a table; found %s%s",
+                            name,
+                            restoredAt == 0
+                                    ? ""
+                                    : ". If it came after the backup, or was dropped in quarantine, create it again with the same sources to find its rows");
                 }
             }
         } catch (RuntimeException e) {
@@ -126,52 +146,100 @@ final class KeptData implements AutoCloseable {
     }
 
     /** A table that was created after the backup has another id than the one that was created in its place, and so other directories. */
-    private void addLostNamesakes(Table present, long restoredAt) {
-        if (isQuarantined || restoredAt == 0 || present.editStore().isEmpty()) {
+    private void addLostNamesakes(Table present, boolean toDiscard) {
+        if (isQuarantined || restoredAt == 0) {
             return;
         }
         Set<Long> known = Stream.concat(
                         retention.stores().stream().map(Retention.Store::tableId),
                         retention.departed().stream().map(Retention.Departed::tableId))
                 .collect(Collectors.toSet());
-        for (NamePlates.Plate lost :
-                stores.files(present, present.editStore().get()).namePlates().all()) {
+        plates.putAll(stores.namePlatesAround(present));
+        for (long lost : plates.values().stream()
+                .map(NamePlates.Plate::tableId)
+                .distinct()
+                .toList()) {
             // Otherwise it was dropped, and only its departure is forgotten.
-            boolean wasLost = lost.tableId() < restoredAt
-                    && (lost.tableId() > present.id()
+            boolean wasLost = lost < restoredAt
+                    && (lost > present.id()
                             || restores().stream()
-                                    .anyMatch(restore ->
-                                            lost.tableId() < restore.version() && restore.version() < present.id()));
+                                    .anyMatch(restore -> lost < restore.version() && restore.version() < present.id()));
             for (Source source : present.sources()) {
                 if (wasLost
-                        && !known.contains(lost.tableId())
+                        && !known.contains(lost)
                         && source.kind() != SourceKind.LOG
                         && !source.showsAttachedTable()) {
                     Retention.Departed gone = new Retention.Departed(
-                            retention.version() + 1,
-                            restoredAt,
-                            lost.tableId(),
-                            source.name(),
-                            source.kind(),
-                            source.location());
-                    Store store = stores.openToVacate(retention.catalogId(), present.name(), gone, restoredAt);
+                            retention.version() + 1, restoredAt, lost, source.name(), source.kind(), source.location());
+                    // An export takes nothing over, since the table may be alive in the catalog that was backed up.
+                    Store store = toDiscard
+                            ? stores.openToVacate(retention.catalogId(), present.name(), gone, restoredAt)
+                            : stores.open(retention.catalogId(), present.name(), gone);
                     places.add(new Place(source.name(), store, LaneBounds.NONE, List.of(), Optional.of(gone)));
-                    lostNamesakes.put(lost.tableId(), lost);
+                    lostNamesakes.add(lost);
                 }
             }
         }
     }
 
-    /** The ids of the tables of this name that restores have lost. */
-    Set<Long> lostNamesakes() {
-        return lostNamesakes.keySet();
+    /** The names of the sources whose locations have rows of a table of this name that a restore has lost. */
+    List<String> sourcesWithLostNamesakes() {
+        return placesOfLostNamesakes()
+                .filter(place ->
+                        wasNeverTakenOver(place) || !place.store().kept().isEmpty())
+                .map(Place::source)
+                .distinct()
+                .toList();
     }
 
-    /** For a row store of a table that a restore has lost, the names of its columns by their fields. */
+    List<BadRecordFiles> badRecordsOfLostNamesakes() {
+        return placesOfLostNamesakes()
+                .map(Place::store)
+                .filter(FileStore.class::isInstance)
+                .map(files -> ((FileStore) files).badRecords())
+                .toList();
+    }
+
+    private Stream<Place> placesOfLostNamesakes() {
+        return places.stream()
+                .filter(place -> place.departed()
+                        .map(Retention.Departed::tableId)
+                        .filter(lostNamesakes::contains)
+                        .isPresent());
+    }
+
+    /** The ids of the tables of this name that restores have lost. */
+    Set<Long> lostNamesakes() {
+        return lostNamesakes;
+    }
+
+    /** Whether a store that the table no longer has holds what an earlier catalog wrote, and no restore's check has marked that as kept. */
+    boolean wasNeverTakenOver(Place place) {
+        if (place.store() instanceof LogStore
+                || place.departed()
+                        .filter(gone -> gone.tableId() < restoredAt && restoredAt < gone.version())
+                        .isEmpty()) {
+            return false;
+        }
+        Traces traces = place.store().traces(restoredAt);
+        return traces.lastOlderWrite().isPresent() && traces.highestToken() < restoredAt;
+    }
+
+    /** For a store of a table that a restore has lost, or that was dropped in quarantine, the last names of its columns by their fields. */
     Map<String, String> columnsIn(Place place) {
-        return place.departed()
-                .map(gone -> lostNamesakes.get(gone.tableId()))
-                .map(plate -> plate.columns().get(place.source()))
+        Retention.Departed gone = place.departed().orElseThrow();
+        if (!lostNamesakes.contains(gone.tableId())) {
+            if (!wasNeverTakenOver(place)
+                    || table.filter(present -> present.id() == gone.tableId()).isPresent()) {
+                return Map.of();
+            }
+            plates.putAll(stores.namePlates(Tenancy.of(retention.catalogId(), name(), gone))
+                    .all());
+        }
+        return plates.descendingMap().values().stream()
+                .filter(plate -> plate.tableId() == gone.tableId())
+                .flatMap(plate -> Stream.ofNullable(plate.columns().get(place.source())))
+                .findFirst()
                 .orElse(Map.of());
     }
 
@@ -291,13 +359,28 @@ final class KeptData implements AutoCloseable {
             throw new RecoveryRefusedException(
                     "nothing was discarded, because the newest backup may name a source that the table no longer has. First run: fedcat backup create FILE");
         }
-        if (keeping.stream().anyMatch(place -> place.store().isSalvaged())) {
+        if (badRecordsOfLostNamesakes().stream().anyMatch(KeptData::hasReadable)) {
+            throw new RecoveryRefusedException(
+                    "nothing was discarded, because a lost table of this name has bad records, which no export has. First run: fedcat bad-records %s --move-to FILE"
+                            .formatted(name()));
+        }
+        boolean isSalvaged = keeping.stream().anyMatch(place -> place.store().isSalvaged());
+        if (isSalvaged) {
             table.ifPresent(this::giveUpMovedRecords);
+        }
+        for (Place place : places) {
+            if (place.departed().isEmpty() && place.store() instanceof RowStore rows) {
+                DiscardedRanges.note(rows, retention.version(), isSalvaged ? movedOf(place.lanes()) : rows.uncopied());
+            }
         }
         for (Place place : keeping) {
             if (place.store() instanceof RowStore rows) {
                 rows.discardKept(retention.version(), place.lanes(), place.mapping());
             } else if (place.store() instanceof FileStore files) {
+                if (place.departed().isEmpty()) {
+                    files.noteDiscarded(
+                            table.orElseThrow().source(place.source()).files());
+                }
                 // A restore's mark carries a version, and a salvage's a token.
                 files.discardKept(Math.max(retention.version(), retention.lastToken()));
             } else if (place.store() instanceof LogStore log) {
@@ -307,7 +390,7 @@ final class KeptData implements AutoCloseable {
                     continue;
                 }
             }
-            place.departed().ifPresent(place.store()::vacate);
+            place.departed().ifPresent(gone -> stores.vacate(retention.catalogId(), name(), gone));
         }
     }
 
@@ -316,6 +399,26 @@ final class KeptData implements AutoCloseable {
         present.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG && !source.isUnwritten())
                 .forEach(log -> stores.log(present, log).noteCheckedForCopies(log.lanes()));
+    }
+
+    private static boolean hasReadable(BadRecordFiles files) {
+        for (String name : files.names()) {
+            try {
+                if (!files.read(name).isEmpty()) {
+                    return true;
+                }
+            } catch (MissingDataException halfWritten) {
+                // No command could move it.
+            }
+        }
+        return false;
+    }
+
+    private static List<LaneRange> movedOf(LaneBounds lanes) {
+        return IntStream.range(0, lanes.count())
+                .mapToObj(lane -> LaneRange.of(lane, 0, lanes.start().get(lane)))
+                .filter(range -> range.length() > 0)
+                .toList();
     }
 
     List<String> keptIn(Place place) {

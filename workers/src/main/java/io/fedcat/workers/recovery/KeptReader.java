@@ -1,5 +1,6 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
@@ -17,14 +18,17 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.origin.DefaultMapping;
 import io.fedcat.workers.recovery.KeptData.Place;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -78,7 +82,7 @@ final class KeptReader {
             }
             if (place.departed().isEmpty()) {
                 readPresent(place, isSalvaged, into.apply(tableId, place.mapping()));
-            } else if (isSalvaged || !data.keptIn(place).isEmpty()) {
+            } else if (isSalvaged || !data.keptIn(place).isEmpty() || data.wasNeverTakenOver(place)) {
                 readDeparted(
                         place,
                         isSalvaged,
@@ -113,6 +117,11 @@ final class KeptReader {
         // On an empty mount point, nothing would seem to be kept.
         data.stores().requireMarker(present, source);
         if (place.store() instanceof RowStore rows) {
+            for (int lane = 0; lane < source.lanes().count(); lane++) {
+                // A store may have no marker, and no scan misses a lane that shows no rows.
+                LaneRange shown = LaneRange.shownBy(source, lane);
+                rows.requireHeld(shown.onFrom(shown.to()));
+            }
             rows.readKept(source.lanes(), isSalvaged, into);
         } else if (place.store() instanceof FileStore files) {
             files.readKept(source.files(), 0, into);
@@ -146,7 +155,7 @@ final class KeptReader {
                     .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
                     .map(Source::files)
                     .orElse(new FileBounds(null, List.of()));
-            files.readKept(shown, gone.lastToken() + 1, into);
+            files.readKept(shown, gone.lastToken() + 1, naming(data.columnsIn(place), into));
             histories.apply(gone.tableId()).addKept(files, gone.lastToken() + 1, into);
         } else if (place.store() instanceof LogStore log && !isStillRead(gone)) {
             try {
@@ -198,10 +207,9 @@ final class KeptReader {
 
     /** The catalog forgets the mapping of a source that has departed. A file needs none, since it has its columns' names. */
     private List<Field> freshMapping(Retention.Departed gone) {
-        return table.filter(present -> present.id() == gone.tableId() && gone.kind() != SourceKind.FILES).stream()
-                .flatMap(present -> present.schema().columns().stream())
-                .map(column -> new Field(column.id(), Source.freshField(gone.kind(), 0, column), 0, true))
-                .toList();
+        return table.filter(present -> present.id() == gone.tableId() && gone.kind() != SourceKind.FILES)
+                .map(present -> DefaultMapping.of(present, gone.kind()))
+                .orElse(List.of());
     }
 
     private KeptRecords records(Source log, LogStore store, KeptRows into) {
@@ -216,14 +224,22 @@ final class KeptReader {
     }
 
     private static KeptRows naming(Map<String, String> columnsByField, KeptRows into) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.addAll(columnsByField.values());
         return new KeptRows() {
+            /** A field that the table no longer had is a dropped column's, whose name another may have taken. */
+            private String nameOf(KeptRows.Value stored) {
+                String name = stored.name();
+                while (names.contains(name)) {
+                    name += "_";
+                }
+                return columnsByField.getOrDefault(stored.field(), name);
+            }
+
             @Override
             public void add(Kept row) {
                 List<KeptRows.Value> values = row.values().stream()
-                        .map(stored -> new KeptRows.Value(
-                                stored.field(),
-                                columnsByField.getOrDefault(stored.field(), stored.name()),
-                                stored.value()))
+                        .map(stored -> new KeptRows.Value(stored.field(), nameOf(stored), stored.value()))
                         .toList();
                 into.add(new Kept(row.place(), row.origin(), row.token(), row.restoredAt(), row.deleted(), values));
             }

@@ -9,6 +9,8 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.keyed.LogDeletes;
 import io.fedcat.workers.recovery.Comparison.Verdict;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,7 +22,11 @@ final class KeyVerdicts {
     private final boolean isKeyed;
 
     private final Predicate<RowCopy> meetsADelete;
+    private final boolean hasKey;
     private @Nullable RowCopy first;
+
+    /** Without a key, the equal rows that the table shows. Each stands in for one kept row at most. */
+    private final Deque<RowCopy> equals = new ArrayDeque<>();
 
     /** Whether the key has a row that may have taken the place of those that died. */
     private boolean livesOn;
@@ -28,6 +34,7 @@ final class KeyVerdicts {
     KeyVerdicts(Comparison comparison, Stores stores, Table table) {
         this.comparison = comparison;
         this.isKeyed = table.keyed();
+        this.hasKey = !comparison.columns().keys().isEmpty();
         this.meetsADelete = isKeyed ? deletesOf(comparison, stores, table) : copy -> false;
     }
 
@@ -36,8 +43,12 @@ final class KeyVerdicts {
         if (first == null || !first.group().equals(copy.group())) {
             first = copy;
             livesOn = false;
+            equals.clear();
         }
         if (copy.kind() == RowCopy.Kind.SHOWN) {
+            if (!hasKey) {
+                equals.add(copy);
+            }
             livesOn |= isKeyed && comparison.hasDied(copy) != Histories.Answer.YES;
             return Optional.empty();
         }
@@ -45,7 +56,20 @@ final class KeyVerdicts {
             return Optional.of(livesOn ? Verdict.OTHER : Verdict.DELETED);
         }
         livesOn = true;
+        if (!hasKey) {
+            first = first.kind() == RowCopy.Kind.SHOWN ? copy : first;
+            return Optional.of(isMissing(first, copy) && !wasAddedAgain(copy) ? Verdict.MISSING : Verdict.OTHER);
+        }
         return Optional.of(isMissing(first, copy) && !meetsADelete.test(copy) ? Verdict.MISSING : Verdict.OTHER);
+    }
+
+    private boolean wasAddedAgain(RowCopy copy) {
+        while (!equals.isEmpty()) {
+            if (comparison.mayRepeat(equals.remove(), copy)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

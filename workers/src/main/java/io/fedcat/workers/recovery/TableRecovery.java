@@ -1,8 +1,10 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.client.Blocking;
 import io.fedcat.engines.restore.Quarantine;
 import io.fedcat.engines.restore.StoreCheck;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,25 @@ public final class TableRecovery {
             return new Exporter(data, directory).write();
         } catch (MissingDataException e) {
             throw unreadable("exported", String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The sources at whose locations a table of this name has left rows before a restore lost it. It changes nothing. */
+    public List<String> sourcesWithLostNamesakes() {
+        return askIfRestored(KeptData::sourcesWithLostNamesakes);
+    }
+
+    /** Where such tables have set records aside. */
+    public List<BadRecordFiles> badRecordsOfLostNamesakes() {
+        return askIfRestored(KeptData::badRecordsOfLostNamesakes);
+    }
+
+    private <T> List<T> askIfRestored(Function<KeptData, List<T>> question) {
+        if (Blocking.await(context.client().catalogTag()).restoredAt() == 0) {
+            return List.of();
+        }
+        try (KeptData data = KeptData.toRead(context)) {
+            return question.apply(data);
         }
     }
 

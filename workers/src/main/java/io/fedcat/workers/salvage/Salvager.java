@@ -14,6 +14,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.cache.LastCopies;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a row store that has lost writes, or has damaged rows, back into service with the rows that it still has. The table
@@ -49,6 +51,9 @@ public final class Salvager {
     private final TableClient catalog;
     private final String source;
     private final RowsElsewhere otherSources;
+
+    /** From before the first lane's salvage, after which a renderer forgets the files that have other lanes' rows too. */
+    private @Nullable LastCopies cached;
 
     public Salvager(WorkerContext context, String source) {
         this.context = context;
@@ -139,7 +144,9 @@ public final class Salvager {
                 Table table = writer.table();
                 LaneCopy copy = copyOf(table, lane);
                 boolean keep = keepLastWrite || lastWriteInDoubt(copy).isEmpty();
+                long surviving = copy.store().survivingRevision(copy.shared(), keep);
                 Set<Long> positions = writer.salvage(copy.shared(), keep, findUnwanted(writer, copy, keep));
+                rescue(writer, lane, (revision, position) -> revision > surviving || positions.contains(position));
                 givenUp.set(positions.size());
                 LaneRange shown = LaneRange.shownBy(writer.source(), lane);
                 // A publish and not a correction, since a hand-off that was copied before the loss has the better rows.
@@ -189,6 +196,15 @@ public final class Salvager {
         }
         writer.turn().resume();
         return unwanted;
+    }
+
+    private void rescue(RowWriter writer, int lane, LastCopies.Lost isLost) {
+        writer.turn().rest();
+        if (cached == null) {
+            cached = new LastCopies(context.stores(), writer.table(), writer.source());
+        }
+        cached.rescue(lane, isLost, revision -> revision);
+        writer.turn().resume();
     }
 
     private Change noteGivenUp(LaneRange shown, long token, Set<Long> positions) {

@@ -20,6 +20,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.cache.LastCopies;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.load.LoadHistory;
@@ -162,6 +163,10 @@ public final class TableSalvager {
         if (trimmed.isEmpty()) {
             return changes;
         }
+        LastCopies cached = new LastCopies(context.stores(), table, log);
+        long token = turns.token(log, ClaimKind.MOVE);
+        trimmed.forEach(
+                range -> cached.rescue(range.lane(), (revision, position) -> position < range.to(), revision -> token));
         changes.add(new HandOff(
                 table.name(),
                 log.name(),

@@ -1,5 +1,8 @@
 package io.fedcat.workers.turn;
 
+import io.fedcat.client.Blocking;
+import io.fedcat.model.Limits;
+import io.fedcat.model.report.History;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -15,6 +18,7 @@ import io.fedcat.workers.WorkerContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Notices a catalog that has gone back to an older state, as a sole voter's does when its disk is put back. Such a catalog takes the
@@ -151,6 +155,7 @@ public final class ConfirmedRows {
         context.stores().requireMarker(table, source);
         requireShown(context, table, source, token);
         context.stores().files(table, source).requireSameStore(source.writableFiles());
+        context.stores().postNamePlate(table, source);
     }
 
     private static void requireEditsShown(WorkerContext context, Table table, Source source, SavedEdits.Counts saved) {
@@ -177,15 +182,55 @@ public final class ConfirmedRows {
     }
 
     private static void requireNotRelocated(WorkerContext context, Table table, Source source) {
-        for (Notices.Notice notice : new Notices(context.stores(), table, source).read()) {
+        Notices notices = new Notices(context.stores(), table, source);
+        List<Notices.Notice> all = notices.read();
+        for (Notices.Notice notice : all) {
             if (notice.wasSavedAfter(table)
                     && readAgain(context, table).filter(notice::wasSavedAfter).isPresent()) {
-                throw new StoreException(
-                        ("expected %s to have the change that was saved at version %d (%s); found none. The catalog has gone back to an"
-                                        + " older state, and the new location may have the only copy of later rows. %s")
-                                .formatted(table.name(), notice.version() + 1, notice.text(), WAY_OUT));
+                throw forgotten(table, notice, "");
             }
         }
+        // Any later change of the definition hides from the test above that this one is lacking.
+        Optional<Notices.Notice> left = notices.departure(table, all)
+                .filter(notice -> !notice.outdates(table))
+                .filter(notice -> source.mapping().stream()
+                        .anyMatch(field -> field.choice().since() <= notice.version()));
+        if (left.isPresent()) {
+            long cameBackAt = lastRelocation(context, table, source, left.get().version())
+                    .orElseThrow(() -> forgotten(
+                            table,
+                            left.get(),
+                            ". If '%s' was relocated back on purpose, confirm that: fedcat table relocate %s %1$s LOCATION, with any other spelling of its location"
+                                    .formatted(source.name(), table.name())));
+            notices.postArrived(cameBackAt);
+        }
+    }
+
+    /** The version of the relocation that gave a source this location, if that came after a version and the history still has it. */
+    private static OptionalLong lastRelocation(WorkerContext context, Table table, Source source, long after) {
+        for (long before = table.schema().id() + 1; before > after; ) {
+            List<History.Entry> page = Blocking.await(context.client().history(table.name(), before, Limits.PAGE_SIZE))
+                    .entries();
+            OptionalLong found = page.stream()
+                    .filter(entry -> entry.version() > after
+                            && entry.changes().stream()
+                                    .anyMatch(change -> change.type().equals("relocate_source")
+                                            && change.summary().startsWith(source.name() + ",")))
+                    .mapToLong(History.Entry::version)
+                    .max();
+            if (found.isPresent() || page.isEmpty()) {
+                return found;
+            }
+            before = page.get(0).version();
+        }
+        return OptionalLong.empty();
+    }
+
+    private static StoreException forgotten(Table table, Notices.Notice notice, String otherwise) {
+        return new StoreException(
+                ("expected %s to have the change that was saved at version %d (%s); found none. The catalog has gone back to an"
+                                + " older state, and the new location may have the only copy of later rows. %s%s")
+                        .formatted(table.name(), notice.version() + 1, notice.text(), WAY_OUT, otherwise));
     }
 
     private static Optional<Table> readAgain(WorkerContext context, Table table) {

@@ -95,7 +95,7 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
                 lacking.forEach(copy::noteBeginning);
             }
             stores.requireSound(table, old);
-            new Notices(stores, table, old).postSaved(version, textOf(relocation));
+            new Notices(stores, table, old).postLeft(version, textOf(relocation));
         } catch (StoreException e) {
             // A store that is gone fails such a catalog's workers by itself.
             LOG.debug("could not mark the old location of '{}'", old.name(), e);
@@ -145,7 +145,30 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
                         attach,
                         newFrom)
                 : Optional.empty();
-        return returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
+        Outcome<Receipt.Committed> outcome = returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
+        if (change instanceof RelocateSource relocation && outcome instanceof Outcome.Saved) {
+            markAsArrived(table, relocation, outcome.orThrow().version());
+        }
+        return outcome;
+    }
+
+    /** The new location may be a former one, a copy of one, or only another way to the old one. */
+    private void markAsArrived(Table table, RelocateSource relocation, long version) {
+        Source old = table.source(relocation.source());
+        if (old.kind() == SourceKind.LOG || old.showsAttachedTable()) {
+            return;
+        }
+        Source relocated = old.at(relocation.location());
+        if (relocation.identity() != null) {
+            relocated = relocated.identifiedAs(relocation.identity());
+        }
+        try {
+            stores.requireMarker(table, relocated);
+            new Notices(stores, table, relocated).postArrived(version);
+        } catch (StoreException e) {
+            // Its first writer or collector does it, if there is any need.
+            LOG.debug("could not mark the new location of '{}'", old.name(), e);
+        }
     }
 
     /** A log's board may be lost, and then be begun again by the old catalog's workers without a trace. */

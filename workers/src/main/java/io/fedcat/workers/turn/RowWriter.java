@@ -225,6 +225,7 @@ public final class RowWriter implements AutoCloseable {
         if (!checked && !revisions.isEmpty()) {
             requireSameStore();
             ConfirmedRows.requireRevisionsShown(context, table, source);
+            stores.postNamePlate(table, source);
             checked = true;
         }
         boolean caches = isWorthCaching(revisions, columns);

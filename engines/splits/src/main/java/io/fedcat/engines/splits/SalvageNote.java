@@ -8,7 +8,7 @@ import io.fedcat.model.table.TableName;
 
 /** The note that every salvage sets in its commit. A cut does not show that its table has given up rows. */
 public final class SalvageNote {
-    public static final String ID = "salvage:last";
+    public static final String ID = ProgressList.LAST_SALVAGE;
 
     private SalvageNote() {}
 

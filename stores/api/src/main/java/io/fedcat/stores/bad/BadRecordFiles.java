@@ -20,7 +20,7 @@ public interface BadRecordFiles {
 
     List<String> names();
 
-    /** Those that were written and never {@linkplain #delete deleted}, and that the store's listing lacks. Deleting one gives it up. */
+    /** Those that were written and never {@linkplain #delete deleted}, and of which the store's listing has no copy. Deleting one gives it up. */
     List<String> lost();
 
     /** @throws MissingDataException if any is {@link #lost} */

@@ -16,29 +16,46 @@ import java.util.TreeMap;
  *
  * @param byRowStores the ends of their lanes
  * @param logs the identities of those that had one
+ * @param published the ends of the logs' lanes, unless an earlier release wrote this
  */
 public record IssuedOrigins(
         long byEdits,
         Map<String, LaneVector> byRowStores,
-        @Omittable Map<String, String> logs) {
+        @Omittable Map<String, String> logs,
+        @Omittable Map<String, LaneVector> published) {
     public static IssuedOrigins by(Table table) {
-        Map<String, LaneVector> ends = new TreeMap<>();
-        table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.ROWS)
-                .forEach(rows -> ends.put(rows.name(), rows.lanes().end()));
+
         Map<String, String> logs = new TreeMap<>();
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .forEach(log -> Optional.ofNullable(log.lanes().identity())
                         .ifPresent(identity -> logs.put(log.name(), identity)));
-        return new IssuedOrigins(table.edits().written(), ends, logs);
+        return new IssuedOrigins(
+                table.edits().written(), endsOf(table, SourceKind.ROWS), logs, endsOf(table, SourceKind.LOG));
+    }
+
+    private static Map<String, LaneVector> endsOf(Table table, SourceKind kind) {
+        Map<String, LaneVector> ends = new TreeMap<>();
+        table.sources().stream()
+                .filter(source -> source.kind() == kind)
+                .forEach(source -> ends.put(source.name(), source.lanes().end()));
+        return ends;
+    }
+
+    /** Whether the table is known to have had the row, from any kind of source. */
+    public boolean showed(Origin origin) {
+        return has(origin).or(() -> isBelow(published, origin)).orElse(false);
     }
 
     /** It is empty for a log, and for a row store that the table did not have. */
     public Optional<Boolean> has(Origin origin) {
         return origin.source().equals(Edits.SOURCE)
                 ? Optional.of(origin.position() < byEdits)
-                : Optional.ofNullable(byRowStores.get(origin.source()))
-                        .map(ends -> origin.lane() < ends.size() && origin.position() < ends.get(origin.lane()));
+                : isBelow(byRowStores, origin);
+    }
+
+    private static Optional<Boolean> isBelow(Map<String, LaneVector> endsBySource, Origin origin) {
+        return Optional.ofNullable(endsBySource.get(origin.source()))
+                .map(ends -> origin.lane() < ends.size() && origin.position() < ends.get(origin.lane()));
     }
 }

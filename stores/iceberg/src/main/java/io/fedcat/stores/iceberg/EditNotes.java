@@ -23,10 +23,12 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /**
- * The files {@code edits/tTOKEN-RANDOM.RESTORE-EDITS-SET_ASIDE.crc32c-SUM.json}, each with the {@link Edits} of a cut, and {@code edits/tRESTORE-RANDOM.began.crc32c-SUM.json} with the {@link IssuedOrigins} of a backup.
+ * The files {@code edits/tTOKEN-RANDOM.RESTORE-EDITS-SET_ASIDE.crc32c-SUM.json}, each with the {@link Edits} of a cut, and {@code edits/tRESTORE-RANDOM.began.crc32c-SUM.json} with the {@link IssuedOrigins} of a backup. The one with {@code .discarded} lists the data files that the last discard gave up.
  *
  * @param restoredAt that of the table
  */
@@ -36,6 +38,7 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
             "t(\\d{1,18})-\\p{XDigit}+\\.(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.crc32c-\\p{XDigit}{8}\\.json");
 
     private static final String BEGAN = ".began";
+    private static final String DISCARDED = ".discarded";
 
     /** @param isEmpty as when its writer was killed. Its name counts all the same. */
     private record Note(String path, long token, long restoredAt, Counts counts, boolean isEmpty) {}
@@ -76,6 +79,24 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
                 .forEach(name -> read(layout.editNotes() + name, IssuedOrigins.class)
                         .ifPresent(issued -> all.put(FileToken.of(name).orElse(0), issued)));
         return all;
+    }
+
+    /** A restore may keep these files again before a collector has freed them. */
+    void noteDiscarded(long token, Set<String> files) {
+        List<String> earlier =
+                names().stream().filter(name -> name.contains(DISCARDED)).toList();
+        if (!files.isEmpty()) {
+            write(token, DISCARDED, files, List.of());
+        }
+        earlier.forEach(name -> io.deleteFile(layout.editNotes() + name));
+    }
+
+    Set<String> discarded() {
+        return names().stream()
+                .filter(name -> name.contains(DISCARDED))
+                .flatMap(name -> read(layout.editNotes() + name, String[].class).stream())
+                .flatMap(Stream::of)
+                .collect(Collectors.toSet());
     }
 
     /** The last whole note of the catalog that was restored at this version. */

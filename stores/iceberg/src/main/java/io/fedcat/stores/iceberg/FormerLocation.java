@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -55,12 +56,14 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
     }
 
     /**
-     * The metadata stays at a former location, and no collector frees it. So a place without any is not that location.
+     * Some metadata always stays at a former location, unless an operator erases it. A place without any file of the table is not that location.
      *
      * @throws MissingDataException if it has none, as an empty mount point has not
      */
     static void requireThere(SupportsPrefixOperations io, Layout former) {
-        if (new DataFileCensus(io, former).namesIn(former.metadataDirectory()).isEmpty()) {
+        DataFileCensus census = new DataFileCensus(io, former);
+        if (Stream.of(former.metadataDirectory(), former.dataDirectory(), former.confirmations())
+                .allMatch(directory -> census.namesIn(directory).isEmpty())) {
             throw new MissingDataException(
                     ("expected the store's former location %s to have the table's older files; found none at all. Check that its volume is mounted."
                                     + " If it is lost for good, create the empty file %slost")
@@ -84,6 +87,27 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
                 .filter(file -> FileToken.of(file.location()).stream()
                         .anyMatch(token -> token >= keptBelow && mayGo.test(token)))
                 .toList();
+    }
+
+    /** It leaves each file whose name the present location has too, since the two may be one place. */
+    void eraseAllButData(Layout present, Set<String> needed) {
+        if (!isOfTheCatalogOf(new RestoreFence(io, present))
+                || isSamePlaceAs(present)
+                || new RestoreFence(io, layout).keptBelow() > 0) {
+            return;
+        }
+        requireThere(io, layout);
+        EmptyFile.create(io, layout.inMetadata("emptied"));
+        for (String directory :
+                List.of("/metadata/", "/cache/files/", "/cache/heads/", "/cache/indexes/", "/cache/renumbered/")) {
+            DataFileCensus census = new DataFileCensus(io, present);
+            Set<String> stale = new TreeSet<>(census.namesIn(layout.home() + directory));
+            stale.removeAll(census.namesIn(present.home() + directory));
+            stale.removeAll(needed);
+            stale.removeIf(
+                    name -> directory.equals("/metadata/") && FileToken.of(name).isEmpty());
+            stale.forEach(name -> io.deleteFile(layout.home() + directory + name));
+        }
     }
 
     /** With the entries of deleted files, which Iceberg's reader leaves out. */

@@ -18,9 +18,8 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,12 +77,14 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action) {
-        AtomicBoolean isBegun = new AtomicBoolean();
-        readEither(pathOf(file), () -> !isBegun.get(), in -> {
-            Graves.read(in, orderColumns, (key, grave) -> {
-                isBegun.setPlain(true);
-                action.accept(key, grave);
-            });
+        // The graves are passed on before their checksum is seen, so a sound copy is chosen first.
+        String sound = readEither(pathOf(file), copy -> in -> {
+            in.transferTo(OutputStream.nullOutputStream());
+            requireChecksum(pathOf(file), GRAVES, in);
+            return copy;
+        });
+        read(sound, in -> {
+            Graves.read(in, orderColumns, action);
             requireChecksum(pathOf(file), GRAVES, in);
             return file;
         });
@@ -135,7 +136,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     DeadSet read(String path) {
-        return readEither(path, () -> true, in -> {
+        return readEither(path, copy -> in -> {
             byte[] bytes = new HeapBudget(path).readAll(in);
             requireChecksum(path, ENDING, in);
             return DeadSet.decode(bytes);
@@ -157,15 +158,13 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         }
     }
 
-    private <T> T readEither(String path, BooleanSupplier mayBeginAgain, Decoder<T> decoder) {
+    private <T> T readEither(String path, Function<String, Decoder<T>> decoderOfCopy) {
         try {
-            return read(path, decoder);
+            return read(path, decoderOfCopy.apply(path));
         } catch (MissingDataException first) {
-            if (!mayBeginAgain.getAsBoolean()) {
-                throw first;
-            }
+
             try {
-                return read(twinOf(path), decoder);
+                return read(twinOf(path), decoderOfCopy.apply(twinOf(path)));
             } catch (MissingDataException second) {
                 first.addSuppressed(second);
                 throw first;

@@ -1,7 +1,9 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.stores.FileInventory;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,30 @@ final class IcebergInventory implements FileInventory {
         } catch (RuntimeException e) {
             // Each FileIO has exceptions of its own.
             throw new StoreException("could not delete from " + directory, e);
+        }
+    }
+
+    @Override
+    public void emptyFormerLocations(List<Retention.Store> retained) {
+        if (formers.isEmpty()
+                || retained.isEmpty()
+                || retained.stream()
+                        .anyMatch(store ->
+                                !Layout.rootOf(new Location(store.location())).equals(layout.root()))) {
+            return;
+        }
+        Set<String> needed = retained.stream()
+                .flatMap(store -> store.snapshots().stream())
+                .filter(snapshot -> !snapshot.wasAttached())
+                .flatMap(snapshot -> StoredSnapshot.load(io, layout.resolve(snapshot.metadata()), snapshot.id())
+                        .manifestPaths())
+                .map(Layout::nameOf)
+                .collect(Collectors.toSet());
+        for (FormerLocation former : formers) {
+            former.layout().attempt("erase in", () -> {
+                former.eraseAllButData(layout, needed);
+                return former;
+            });
         }
     }
 }

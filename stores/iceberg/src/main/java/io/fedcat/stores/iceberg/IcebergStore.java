@@ -15,6 +15,7 @@ import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.NewFiles;
+import io.fedcat.stores.RescuedRows;
 import io.fedcat.stores.Seal;
 import io.fedcat.stores.SmallFiles;
 import io.fedcat.stores.Tenancy;
@@ -51,30 +52,25 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -86,8 +82,6 @@ import org.roaringbitmap.RoaringBitmap;
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
 final class IcebergStore implements FileStore {
-
-    private static final System.Logger LOG = System.getLogger(IcebergStore.class.getName());
 
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
@@ -101,6 +95,7 @@ final class IcebergStore implements FileStore {
     private final AttachedFiles attachedFiles;
     private final IcebergDeadFiles deadFiles;
     private final EditNotes editNotes;
+    private final Takeovers takeovers;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -114,6 +109,7 @@ final class IcebergStore implements FileStore {
         this.misread = new MisreadFiles(layout, true);
         this.confirmations = new Confirmations(io, layout);
         this.editNotes = new EditNotes(io, layout, tenancy.restoredAt(), this::admit);
+        this.takeovers = new Takeovers(io, layout, tenancy.restoredAt(), fence, cache, deadFiles, editNotes);
     }
 
     @Override
@@ -437,6 +433,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public RescuedRows rescuedRows() {
+        return new RescuedFiles(io, layout);
+    }
+
+    @Override
     public SavedEdits savedEdits() {
         return editNotes;
     }
@@ -458,7 +459,10 @@ final class IcebergStore implements FileStore {
 
     @Override
     public OptionalLong scrubbedAt(Snapshot snapshot) {
-        return load(snapshot).scrubbedAt();
+        StoredSnapshot stored = load(snapshot);
+        return stored.manifestPaths().allMatch(path -> layout.isOwn(layout.resolve(path)))
+                ? stored.scrubbedAt()
+                : OptionalLong.empty();
     }
 
     @Override
@@ -541,124 +545,47 @@ final class IcebergStore implements FileStore {
 
     @Override
     public List<String> kept() {
-        return attempt("list", () -> {
-            long below = fence.keptBelow();
-            LongSummaryStatistics sizes = (below == 0 ? Stream.<FileInfo>empty() : ownFiles())
-                    .filter(file -> tokenOf(file) < below)
-                    .mapToLong(FileInfo::size)
-                    .summaryStatistics();
-            String files =
-                    "the %d files of %d bytes that a restore or a salvage found in %s are kept, whether or not the table uses them"
-                            .formatted(sizes.getCount(), sizes.getSum(), layout.home());
-            if (fence.hasMarkOfSalvage()) {
-                return List.of(
-                        files
-                                + ". So is all that has moved out of the table's logs and row stores, which may be the only copy of lost rows");
-            }
-            return sizes.getCount() == 0 ? List.of() : List.of(files);
-        });
+        return takeovers.kept();
     }
 
     @Override
     public void readKept(FileBounds shown, long alsoBelow, KeptRows into) {
-        attempt("list", () -> {
-            long below = Math.max(keptBelow(), alsoBelow);
-            if (below > 0) {
-                new KeptFiles(io, layout).read(below, remains(shown).files(), into);
-            }
-            return below;
-        });
+        takeovers.readKept(shown, alsoBelow, into);
     }
 
     @Override
     public Map<Long, KeptDeaths> keptDeaths(long alsoBelow, BiConsumer<String, String> unreadable) {
-        return attempt(
-                "list",
-                () -> new KeptDeadFiles(deadFiles, editNotes, unreadable)
-                        .below(Math.max(Math.min(keptBelow(), tenancy.restoredAt()), alsoBelow)));
-    }
-
-    /** The token below which files are kept, or will be once a restored table takes the store over. */
-    private long keptBelow() {
-        return Math.max(fence.keptBelow(), fence.highest() < tenancy.restoredAt() ? tenancy.restoredAt() : 0);
+        return takeovers.keptDeaths(alsoBelow, unreadable);
     }
 
     @Override
     public boolean isSalvaged() {
-        return attempt("list", fence::hasMarkOfSalvage);
+        return takeovers.isSalvaged();
     }
 
     @Override
     public void discardKept(long version) {
-        attempt("discard in", () -> {
-            fence.admit(version);
-            atFormerLocations(former -> former.removeKeepMarks(version));
-            editNotes.deleteBefore(fence.highest());
-            fence.removeKeepMarks(version);
-            return version;
-        });
+        takeovers.discardKept(version);
+    }
+
+    @Override
+    public void noteDiscarded(FileBounds shown) {
+        takeovers.noteDiscarded(shown);
     }
 
     @Override
     public Traces traces(long restoredAt) {
-        return attempt(
-                "list",
-                () -> ownFiles()
-                        .map(file -> new Traces(
-                                Optional.of(Instant.ofEpochMilli(file.createdAtMillis()))
-                                        .filter(time -> tokenOf(file) < restoredAt),
-                                tokenOf(file)))
-                        .reduce(new Traces(Optional.empty(), fence.highest()), Traces::plus));
-    }
-
-    private Stream<FileInfo> ownFiles() {
-        return layout.directories().stream()
-                .flatMap(directory ->
-                        StreamSupport.stream(io.listPrefix(directory).spliterator(), false))
-                .filter(file -> tokenOf(file) > 0);
-    }
-
-    private static long tokenOf(FileInfo file) {
-        return FileToken.of(file.location()).orElse(0);
+        return takeovers.traces(restoredAt);
     }
 
     @Override
     public void fenceBelow(long token) {
-        attempt("fence", () -> {
-            if (fence.highest() < token) {
-                cache.deleteBefore(token);
-                fence.raise(token);
-            }
-            return token;
-        });
+        takeovers.fenceBelow(token);
     }
 
     @Override
     public void beginRestore(long token, IssuedOrigins ofBackup) {
-        attempt("fence", () -> {
-            if (fence.highest() < token) {
-                editNotes.noteBeginning(token, ofBackup);
-                atFormerLocations(former -> former.raiseWithoutMark(token));
-            }
-            return token;
-        });
-    }
-
-    /** One that is left out is never freed, which loses nothing. */
-    private void atFormerLocations(Consumer<RestoreFence> step) {
-        for (FormerLocation former : FormerLocation.allOf(io, layout)) {
-            try {
-                FormerLocation.requireThere(io, former.layout());
-                if (former.isOfTheCatalogOf(fence) && !former.isSamePlaceAs(layout)) {
-                    step.accept(new RestoreFence(io, former.layout()));
-                }
-            } catch (RuntimeException e) {
-                // Each FileIO has exceptions of its own.
-                LOG.log(
-                        System.Logger.Level.WARNING,
-                        "Could not reach " + former.layout().home() + ": " + e);
-            }
-        }
+        takeovers.beginRestore(token, ofBackup);
     }
 
     @Override
@@ -809,14 +736,7 @@ final class IcebergStore implements FileStore {
     }
 
     private <T> T attempt(String verb, Supplier<T> work) {
-        try {
-            return work.get();
-        } catch (StoreException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            // Each FileIO has exceptions of its own.
-            throw new StoreException("could not " + verb + " " + layout.home(), e);
-        }
+        return layout.attempt(verb, work);
     }
 
     @Override

@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -25,9 +27,9 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 /** Reads the data files that a discard would leave to the collector. It goes by the store's listing, and by no snapshot. */
 record KeptFiles(SupportsPrefixOperations io, Layout layout) {
     /** @param shown the files that the table has. Names are unique, so it does not matter how a path is spelled. */
-    void read(long below, List<DataFile> shown, KeptRows into) {
+    SortedMap<String, FileInfo> list(long below, List<DataFile> shown, BiConsumer<String, String> unreadable) {
         LongPredicate isKept = token -> token < below;
-        RestoreFence fence = new RestoreFence(io, layout);
+
         SortedMap<String, FileInfo> files = new TreeMap<>();
         Stream<String> manifests = listed(layout.metadataDirectory(), isKept)
                 .map(FileInfo::location)
@@ -40,14 +42,24 @@ record KeptFiles(SupportsPrefixOperations io, Layout layout) {
                         .forEach(file -> files.put(Layout.nameOf(file.location()), file));
             } catch (RuntimeException e) {
                 // Each FileIO has exceptions of its own.
-                into.unreadable(
+                unreadable.accept(
                         former.layout().home(), "the store's former location cannot be listed: " + e.getMessage());
             }
         }
         listed(layout.dataDirectory(), isKept).forEach(file -> files.put(Layout.nameOf(file.location()), file));
         shown.forEach(file -> files.remove(Layout.nameOf(file.path())));
-        NavigableSet<Long> restores = fence.all();
+        return files;
+    }
+
+    /** @param discarded the names of the files that the last discard gave up */
+    void read(long below, List<DataFile> shown, Set<String> discarded, KeptRows into) {
+        SortedMap<String, FileInfo> files = list(below, shown, into::unreadable);
+        listed(layout.rescued(), any -> true).forEach(file -> files.put(Layout.nameOf(file.location()), file));
+        NavigableSet<Long> restores = new RestoreFence(io, layout).all();
         for (FileInfo file : files.values()) {
+            if (discarded.contains(Layout.nameOf(file.location()))) {
+                into.wasDiscarded(file.location());
+            }
             try {
                 read(file, restores, into);
             } catch (StoreException e) {

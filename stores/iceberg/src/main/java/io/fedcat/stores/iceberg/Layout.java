@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,15 @@ final class Layout {
     String newKeepMark(long token) {
         createIfLocal(keepMarks());
         return keepMarks() + newName(token, ".keep");
+    }
+
+    String rescued() {
+        return home + "/rescued/";
+    }
+
+    String newRescuedFile(long token) {
+        createIfLocal(rescued());
+        return rescued() + newName(token, ".parquet");
     }
 
     String board() {
@@ -250,6 +260,18 @@ final class Layout {
             Disk.createDirectories(Path.of(directory));
         } catch (IOException e) {
             throw new StoreException("could not create " + home, e);
+        }
+    }
+
+    /** Names the store in a failure of some work on it. */
+    <T> T attempt(String verb, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not " + verb + " " + home, e);
         }
     }
 }

@@ -15,7 +15,6 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.LocationProviders;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -136,7 +135,7 @@ final class NextSnapshot implements TableOperations {
                         Long.toString(token)))
                 .build();
         return save(table().rewriteManifests()
-                .rewriteIf(ManifestFile::hasDeletedFiles)
+                .rewriteIf(manifest -> manifest.hasDeletedFiles() || !layout.isOwn(layout.resolve(manifest.path())))
                 .clusterBy(file -> 0));
     }
 

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -78,6 +79,10 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
         return droppedRows() == table.propertyAsLong(SCRUBBED_ROWS, 0)
                 ? OptionalLong.of(table.propertyAsLong(SCRUBBED_AT, 0))
                 : OptionalLong.empty();
+    }
+
+    Stream<String> manifestPaths() {
+        return listings().stream().map(listing -> listing.manifest().path());
     }
 
     List<Listing> listings() {

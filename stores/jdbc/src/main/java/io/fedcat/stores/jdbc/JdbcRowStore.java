@@ -42,6 +42,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -173,9 +174,25 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public void forEachVersion(LaneRange range, boolean earlierToo, Projection columns, Consumer<Row> action) {
+        read(range, versions -> {
+            versions.forEach(
+                    range, earlierToo, columns, stored -> action.accept(stored.toRowIfItFits(range.lane(), columns)));
+            return true;
+        });
+    }
+
+    @Override
     public void keepUncopied(long version, LaneRange range) {
         database.write(
                 range.lane(), connection -> stagings(range.lane(), connection).keepUncopied(version, range));
+    }
+
+    @Override
+    public List<LaneRange> uncopied() {
+        return readEachLane(lane -> connection -> kept(lane, connection).uncopied(lane)).values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     @Override

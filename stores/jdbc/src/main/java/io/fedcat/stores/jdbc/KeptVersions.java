@@ -1,9 +1,12 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.model.change.LaneRange;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Copies of the versions that a restore, a salvage or a faulty hand-off has erased from one lane, within one transaction. Each copy is a SQL table
@@ -36,6 +39,14 @@ final class KeptVersions {
         }
     }
 
+    List<LaneRange> uncopied(int lane) throws SQLException {
+        return tables().stream()
+                .map(Pattern.compile(UNCOPIED + "(\\d{1,18})_(\\d{1,18})")::matcher)
+                .filter(Matcher::matches)
+                .map(name -> LaneRange.of(lane, Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .toList();
+    }
+
     boolean marksSalvage() throws SQLException {
         return tables().stream().anyMatch(name -> name.endsWith(GIVEN_UP));
     }
@@ -54,7 +65,7 @@ final class KeptVersions {
                 lines);
         describe(
                 name -> name.startsWith(UNCOPIED),
-                "keeps %s versions of rows that were handed off, of which the table lacks some",
+                "keeps %s versions of rows that were handed off, of which the table lacks some, or has other values",
                 lines);
         return String.join(". It also ", lines);
     }

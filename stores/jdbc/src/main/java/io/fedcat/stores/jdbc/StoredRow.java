@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -25,5 +26,14 @@ record StoredRow(Origin origin, long position, List<@Nullable Object> values) {
         @Nullable Object[] fitted = values.toArray();
         columns.fit(lane, position, fitted);
         return Row.of(origin, position, fitted);
+    }
+
+    /** Otherwise the row has no values. */
+    Row toRowIfItFits(int lane, Projection columns) {
+        try {
+            return toRow(lane, columns);
+        } catch (MisfitException e) {
+            return new Row(origin, position, List.of());
+        }
     }
 }

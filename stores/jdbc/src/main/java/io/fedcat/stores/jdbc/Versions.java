@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -108,6 +109,22 @@ final class Versions {
                 range.to(),
                 range.revision(),
                 deletedToo ? 0 : range.revision());
+    }
+
+    /** See {@link io.fedcat.stores.RowStore#forEachVersion}. */
+    void forEach(LaneRange range, boolean earlierToo, Projection columns, Consumer<StoredRow> action)
+            throws SQLException {
+        Object[] bounds = {range.from(), range.to(), range.revision(), earlierToo ? 0 : range.revision()};
+        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
+        var unused = sql.queryWhile(
+                row -> {
+                    Optional.ofNullable(codec.decode(row).row()).ifPresent(action);
+                    return true;
+                },
+                any -> true,
+                rowsInAFetch(columns, VISIBLE, bounds),
+                select(codec, VISIBLE),
+                bounds);
     }
 
     private static OriginRun runOf(ResultSet row, long length) throws SQLException {

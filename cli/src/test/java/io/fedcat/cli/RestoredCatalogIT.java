@@ -1,0 +1,82 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.local.ClusterBuilder;
+import io.fedcat.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the commands of a restored catalog know of the one that was backed up. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the directory.
+class RestoredCatalogIT {
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aLaterTableWithRelativeLocationsIsCreatedAgainWhereItsRowsAre() throws IOException {
+        Path definition = Files.writeString(dir.resolve("t.yaml"), """
+                table: t.t
+                columns: [{name: id, type: long}]
+                sources: [{name: log, kind: log, lanes: 1, location: t/log}, {name: files, kind: files, location: t/files}]
+                """);
+        String create = "table create -f " + definition + " --store-dir ";
+        try (LocalCluster original = cluster("original").start()) {
+            BackedUpTable table = new BackedUpTable(original, dir, "t.t");
+            table.run("backup create " + dir.resolve("backup")).text();
+            table.run(create + dir.resolve("old")).text();
+            table.run("load TABLE " + Files.writeString(dir.resolve("rows.csv"), "id\n1\n"))
+                    .text();
+        }
+        try (LocalCluster restored =
+                cluster("restored").restoring(dir.resolve("backup")).start()) {
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
+            Files.writeString(
+                    Files.createDirectory(dir.resolve("new")).resolve("fedcat-before-restore"),
+                    dir.resolve("old") + "\n");
+            table.run(create + dir.resolve("new")).text();
+
+            assertThat(table.run("backup export TABLE --json " + dir.resolve("later"))
+                            .json()
+                            .get("missing")
+                            .asInt())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void aRelocationMustTakeTheRowsOfALostTableAlong() throws IOException {
+        try (LocalCluster original = cluster("original").start()) {
+            BackedUpTable table = new BackedUpTable(original, dir, "t.t");
+            table.run("backup create " + dir.resolve("backup")).text();
+            table.create()
+                    .run("ingest TABLE --source rows " + Files.writeString(dir.resolve("rows.csv"), "id\n1\n"))
+                    .text();
+        }
+        try (LocalCluster restored =
+                cluster("restored").restoring(dir.resolve("backup")).start()) {
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t").create();
+
+            assertThat(table.run("table relocate TABLE rows " + Files.createDirectory(dir.resolve("empty")))
+                            .err())
+                    .contains("backup export");
+
+            table.run("table relocate TABLE rows "
+                            + Files.createSymbolicLink(dir.resolve("whole"), table.place("rows")))
+                    .text();
+            assertThat(table.run("backup export TABLE --json " + dir.resolve("later"))
+                            .json()
+                            .get("missing")
+                            .asInt())
+                    .isOne();
+        }
+    }
+
+    private ClusterBuilder cluster(String name) {
+        return LocalCluster.in(dir.resolve(name)).nodes(1).retention(Duration.ofSeconds(1));
+    }
+}

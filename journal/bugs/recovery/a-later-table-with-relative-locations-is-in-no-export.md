@@ -1,0 +1,15 @@
+# A later table with relative locations is in no export
+
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/98.
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A table that was created after the backup with a relative location, as in the guides, and again from the same definition, exports `missing: 0`, and nothing says where its rows are.
+
+**Cause.** A relative location goes under `./fedcat-data/CLUSTER` or the `DIR/stores` of `up`, both of which a restore changes, and `KeptData.addLostNamesakes` looks only in the new store.
+
+**Fix.** In a restored catalog, `table create` looks for the table's name plate where relative locations went before: under the former clusters' ids, or in the directory beside the backup that `up --restore` was given. If one is there, the table gets those locations. An export that finds nothing for a table that is younger than the restore says where it looked.
+
+**Test.** `RestoredCatalogIT.aLaterTableWithRelativeLocationsIsCreatedAgainWhereItsRowsAre`.
+
+**Cost.** None.
