@@ -1,13 +1,15 @@
-# A relocation leaves a hold on a shared log
+# A relocation left a hold on a shared log
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/65.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/65.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
-**How it showed.** Two tables read one log. One is relocated to a copy, and later dropped. Its hold stays at the old location, so the other table's log is never trimmed again, and the collector gives no reason.
+**How it showed.** One of a log's two tables was relocated to a copy. Its hold stayed, so the other's log was never trimmed, without a reason. The other's copied hold did the same to the copy.
 
-**The cause.** Departures.keeps takes a relocated source for the same source, so nothing releases the hold at a log's former location.
+**Cause.** The catalog forgets a source's former location once the horizon has passed.
 
-**The fix.** None has been tried.
+**Fix.** A relocation notes that location on the copy. Once no pinned cut reads it, the table's collector ends its hold there, unless it finds the note there too, as behind a link. A hold in the copy is only named, since its table may follow; `table trim --release` ends it.
 
-**The test.** `harness/known-issues/leads/65-a-relocation-leaves-a-hold-on-a-shared-log.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `StrandedHoldsIT`.
+
+**Cost.** One more reading of a local log's holds in each round.

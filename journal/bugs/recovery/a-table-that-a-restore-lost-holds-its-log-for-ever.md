@@ -1,13 +1,15 @@
-# A table that a restore lost holds its log for ever
+# A table that a restore lost held its log for ever
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/64.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/64.
 
 Found by an independent test of the operator's tools, at 30b91500.
 
-**How it showed.** A second table begins to read a log after the backup. After the restore that table does not exist, but its hold does. The log is never trimmed again, the collector gives no reason, and 'backup discard' of the lost table answers unknown_table.
+**How it showed.** A second table began to read a log after the backup. After the restore the log was never trimmed, the collector gave no reason, and `backup discard` did not know that table.
 
-**The cause.** Only the collector of a table of that name turns such a hold into a keep mark (Collector.keepOlderHolds). KeptData.addIfItKeeps looks only for keep marks, and the check leaves none for a hold whose table the catalog lacks.
+**Cause.** A discard looked only for keep marks, and no collector asked whose holds kept it back.
 
-**The fix.** None has been tried.
+**Fix.** A collector names a hold whose table the catalog does not have at that location. That table's discard ends it, and so does `table trim --release`. It never ends by itself, since the lost table may be created again.
 
-**The test.** `harness/known-issues/leads/64-a-table-that-a-restore-lost-holds-its-log-for-ever.py` exits with 1 while the bug shows. `CONTROL=1` leaves its trigger out.
+**Test.** `SharedLogHoldsIT.theHoldOfATableThatARestoreLostIsNamedAndEndsWithItsDiscard`.
+
+**Cost.** A collector that is held back reads the holds again, and asks about each such table every five minutes.

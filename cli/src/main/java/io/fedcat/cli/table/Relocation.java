@@ -13,7 +13,11 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.hold.FormerLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +66,26 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
             try (Stores stores = new Stores()) {
                 stores.ownLocations().require(table, table.source(source).at(location));
             }
-            return change.apply(table);
+            Change relocation = change.apply(table);
+            noteFormerLocation(table);
+            return relocation;
         });
+    }
+
+    private void noteFormerLocation(Table table) {
+        Source old = table.source(source);
+        if (old.kind() == SourceKind.LOG
+                && new Location(old.location()).isLocal()
+                && new Location(location).isLocal()) {
+            try (Stores stores = new Stores()) {
+                Board ofTheCopy = stores.log(table, old.at(location)).noticeBoard();
+                if (!ofTheCopy.read().isEmpty()) {
+                    new FormerLocation(table.catalogId(), name, table.schema().id(), old.location()).postOn(ofTheCopy);
+                }
+            } catch (StoreException outOfReach) {
+                // Whoever goes on reading the old location is then told of the hold.
+            }
+        }
     }
 
     private Change check(Table table, BiConsumer<Table, Source> requireData) {

@@ -59,13 +59,19 @@ final class StoreDirectory {
         return source.kind() == SourceKind.LOG
                 && !isAbsolute(source.location())
                 && source.start().size() == 0
-                && hasLanes(pathOf(source, clusterId));
+                && hasRecords(pathOf(source, clusterId));
     }
 
-    /** A table that the catalog refused to create leaves a log with an identity and no lanes. */
-    private static boolean hasLanes(Path log) {
+    /** A table that the catalog refused to create leaves a log with an identity and no records. */
+    private static boolean hasRecords(Path log) {
         String[] names = log.toFile().list();
-        return names != null && Stream.of(names).anyMatch(name -> name.startsWith("lane-"));
+        return names != null
+                && Stream.of(names)
+                        .filter(name -> name.startsWith("lane-"))
+                        .flatMap(lane ->
+                                Stream.ofNullable(log.resolve(lane).toFile().list()))
+                        .flatMap(Stream::of)
+                        .anyMatch(name -> name.endsWith(".segment"));
     }
 
     private Path pathOf(SourceSpec source, Supplier<String> clusterId) {

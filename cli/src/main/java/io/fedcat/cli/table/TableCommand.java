@@ -382,9 +382,20 @@ public final class TableCommand extends CatalogCommand {
                             names = "--yes",
                             description = "Confirm that every table that reads the log, in any catalog, is listed.")
                     boolean yes,
+            @Option(
+                            names = "--release",
+                            paramLabel = "TABLE",
+                            description =
+                                    "With --yes, first end the hold of a table that does not have the log at this location.")
+                    @Nullable
+                    List<TableName> released,
             @Mixin LocationsOption locations) {
         try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
-            TrimListing listing = TrimListing.of(WorkerContext.of(catalog(), stores, name, user()), source, yes);
+            TrimListing listing = TrimListing.of(
+                    WorkerContext.of(catalog(), stores, name, user()),
+                    source,
+                    yes,
+                    Objects.requireNonNullElse(released, List.of()));
             print(listing, listing.grid());
         }
         if (!yes) {

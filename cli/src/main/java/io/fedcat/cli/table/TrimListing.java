@@ -4,6 +4,7 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Grid;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Trimming;
@@ -17,8 +18,9 @@ record TrimListing(String source, List<Holder> holders, boolean permitted) {
     /**
      * @param named null for the table's only log
      * @param confirmed whether the operator has said that no other table reads it
+     * @param released those whose holds end first, if so
      */
-    static TrimListing of(WorkerContext context, @Nullable String named, boolean confirmed) {
+    static TrimListing of(WorkerContext context, @Nullable String named, boolean confirmed, List<TableName> released) {
         List<String> logs = new TableClient(context)
                 .table().sources().stream()
                         .filter(source -> source.kind() == SourceKind.LOG)
@@ -29,6 +31,9 @@ record TrimListing(String source, List<Holder> holders, boolean permitted) {
                     "expected the name of a log; %s has %s".formatted(context.table(), logs.isEmpty() ? "none" : logs));
         }
         String log = named == null ? logs.get(0) : named;
+        if (confirmed) {
+            released.forEach(other -> Trimming.release(context, log, other));
+        }
         List<Holder> holders = new ArrayList<>();
         boolean permitted = Trimming.permit(context, log, found -> {
             holders.addAll(found);

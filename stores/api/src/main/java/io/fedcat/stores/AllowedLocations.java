@@ -104,6 +104,11 @@ public final class AllowedLocations {
         return entries.stream().anyMatch(entry -> entry.allows(table, location));
     }
 
+    /** Whether it may allow a table's location to one of another namespace too. */
+    public boolean maySharePlace(TableName table, String location) {
+        return entries.stream().anyMatch(entry -> entry.maySharePlace(table, location));
+    }
+
     /** Whether it gives the table any place. A list that was written for other tenants says nothing about where this one may be. */
     public boolean speaksOf(TableName table) {
         return entries.stream().anyMatch(entry -> entry.isFor(table));

@@ -126,4 +126,9 @@ public record Location(String text) {
     public String toString() {
         return text;
     }
+
+    /** Brokers have many names. To take two logs for one only keeps more, while the opposite would lose a hold. */
+    public boolean mayBeSameLog(Location other) {
+        return isSameStore(other) || (!isLocal() && isSameButForHosts(other));
+    }
 }

@@ -94,6 +94,13 @@ record LocationEntry(@Nullable String scope, String place, boolean trims) {
                         .find();
     }
 
+    boolean maySharePlace(TableName table, String location) {
+        boolean isForItsNamespace = scope == null
+                ? place.contains(NAMESPACE) && allows(table, location)
+                : (scope + ".").startsWith(table.namespace() + ".");
+        return !isForItsNamespace && plain(location).startsWith(place.replaceFirst("[{*].*", ""));
+    }
+
     /** Only these stores have options. In any other location a question mark is part of a name. */
     private static Optional<Address> addressOf(String text) {
         Location location = new Location(text);

@@ -6,7 +6,9 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
+import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.propose.LogSample;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,12 @@ public interface LogStore extends LaneStore {
      * @return whether they are
      */
     boolean permitTrimming(Predicate<List<Holder>> areAll);
+
+    /** What all the tables that read the log need of it. */
+    Holds holds();
+
+    /** How far this table's moved records are known to have copies. */
+    CopyProofs proofs();
 
     /** What {@link #join} returns, without taking a hold. */
     LaneVector floor(int lanes);

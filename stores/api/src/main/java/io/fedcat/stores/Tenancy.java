@@ -112,12 +112,7 @@ public record Tenancy(
             return identity.equals(store.identity());
         }
         // The source may have been given its identity, and then been relocated, after a version that is still pinned.
-        return (identity != null && isOwn(store)) || isAt(new Location(store.location()));
-    }
-
-    /** Brokers have many names. To take two logs for one only keeps more, while the opposite would lose a hold. */
-    private boolean isAt(Location other) {
-        return location.isSameStore(other) || (!location.isLocal() && location.isSameButForHosts(other));
+        return (identity != null && isOwn(store)) || location.mayBeSameLog(new Location(store.location()));
     }
 
     /**

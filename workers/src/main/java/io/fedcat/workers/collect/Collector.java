@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class Collector extends Worker {
     private final TableClient catalog;
     private final Salvages salvages;
     private final CopyCheck copies;
+    private final StrandedHolds stranded;
 
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
@@ -70,6 +72,7 @@ public final class Collector extends Worker {
         this.catalog = new TableClient(context);
         this.salvages = new Salvages(context);
         this.copies = new CopyCheck(context);
+        this.stranded = new StrandedHolds(context);
     }
 
     @Override
@@ -234,7 +237,13 @@ public final class Collector extends Worker {
 
         long bytes = log.collect(believed, published);
         collected.add(source.name());
-        reportWithheld(source.name(), log.withheld(believed));
+        stranded.releaseAtFormerLocations(log, source.name(), source.location(), retention);
+        reportWithheld(
+                source.name(),
+                Stream.concat(
+                                log.withheld(believed).stream(),
+                                stranded.describe(log, source, start, retention).stream())
+                        .toList());
         return bytes;
     }
 
@@ -316,6 +325,7 @@ public final class Collector extends Worker {
         living.ifPresent(table -> copies.keepUncopied(table, source, store, retention));
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
+            stranded.releaseAtFormerLocations(log, source.source(), source.location(), retention);
             if (!isTableRetained(source, retention)) {
                 log.forgetCheckedForCopies(source.version());
             }

@@ -216,7 +216,12 @@ final class CopyCheck {
                     ? Optional.of(former.takenFrom())
                     : log.heldFrom(end.size())
                             .map(held -> notBelowFirstAttachment(
-                                    held, former, attachmentsOf(former.identity(), table, retention, all)));
+                                    held,
+                                    former,
+                                    Stream.concat(
+                                                    attachmentsOf(former.identity(), table, retention, all).stream(),
+                                                    log.proofs().attachments().stream())
+                                            .toList()));
             if (from.isPresent() && !notedIn(log, source, from.get()).hasReached(end)) {
                 checkLog(table, source, from.get(), retention);
             }

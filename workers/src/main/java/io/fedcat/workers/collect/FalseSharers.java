@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the tables that name a log's identity, although the list of locations gives them no way to that log. The catalog believes
- * any table about its log, and a collector would wait for ever for a hold that such a table cannot post. A table that this process
- * may not read, or that its list does not speak of, is believed. So is one whose bounds carry the checksums of this very log.
+ * any table about its log, and a collector would wait for ever for a hold that such a table cannot post. A list may also leave a real
+ * reader out, so the log must never have heard of the table, or its checksums must be another log's.
  */
 record FalseSharers(WorkerContext context) {
     /** The retention without them. */
@@ -42,13 +42,22 @@ record FalseSharers(WorkerContext context) {
                 || log.withheld(retention).isEmpty()) {
             return retention;
         }
-        Set<String> falseOnes = new HashSet<>();
+        AllowedLocations allowed = context.stores().allowedLocations();
+        Set<String> strangers = log.holds().strangersAmong(retention.sharers()).stream()
+                .map(Retention.Sharer::nameDigest)
+                .filter(digests::contains)
+                .collect(Collectors.toSet());
+        // It stays so for the tables that this process may not see.
+        Set<String> falseOnes =
+                new HashSet<>(allowed.maySharePlace(context.table(), source.location()) ? Set.of() : strangers);
         TableName after = null;
         for (boolean more = true; more; ) {
             TableList page = await(context.client().tables(null, after, Limits.PAGE_SIZE));
             for (TableList.Entry other : page.tables()) {
                 String digest = Retention.Sharer.digestOf(identity, other.name());
-                if (digests.contains(digest) && hasNoWayTo(source, log, identity, other.name())) {
+                falseOnes.remove(digest);
+                if (digests.contains(digest)
+                        && hasNoWayTo(source, log, identity, other.name(), strangers.contains(digest))) {
                     falseOnes.add(digest);
                 }
                 after = other.name();
@@ -60,16 +69,16 @@ record FalseSharers(WorkerContext context) {
                 .toList());
     }
 
-    private boolean hasNoWayTo(Source log, LogStore store, String identity, TableName other) {
+    private boolean hasNoWayTo(Source log, LogStore store, String identity, TableName other, boolean isAStranger) {
         AllowedLocations allowed = context.stores().allowedLocations();
-        if (!allowed.speaksOf(other) || allowed.allows(other, log.location())) {
+        if ((!isAStranger && !allowed.speaksOf(other)) || allowed.allows(other, log.location())) {
             return false;
         }
         Location own = new Location(log.location());
         List<Source> named = sourcesOf(other, identity);
         return !named.isEmpty()
                 && named.stream()
-                        .noneMatch(theirs -> hasRead(store, theirs)
+                        .noneMatch(theirs -> (!isAStranger && hasRead(store, theirs))
                                 || (allowed.allows(other, theirs.location())
                                         && own.mayBeReachedAt(new Location(theirs.location()))));
     }

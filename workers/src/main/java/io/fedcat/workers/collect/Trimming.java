@@ -1,7 +1,9 @@
 package io.fedcat.workers.collect;
 
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Joining;
@@ -24,5 +26,23 @@ public final class Trimming {
         Source log = table.source(source);
         Joining.join(context, table, log);
         return context.stores().log(table, log).permitTrimming(areAll);
+    }
+
+    /**
+     * Ends the hold that another table of the catalog has left on one of this table's logs.
+     *
+     * @throws io.fedcat.model.error.CatalogException if that table may still read the log there
+     */
+    public static void release(WorkerContext context, String source, TableName other) {
+        Table table = new TableClient(context).table();
+        Source log = table.source(source);
+        // Read first, so that the hold of a table that comes meanwhile stays. The catalog refuses it in quarantine.
+        long version = new TableClient(context).retention().version();
+        if (new StrandedHolds(context).mayHave(other, log.location())) {
+            throw ErrorCode.SOURCE_NOT_EMPTY.exception(
+                    "expected %s not to read %s; found that it may. Detach the log from it, and its collector ends its hold",
+                    other, log.location());
+        }
+        context.stores().log(table, log).holds().releaseForACopy(other, version);
     }
 }

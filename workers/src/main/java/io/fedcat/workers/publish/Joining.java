@@ -28,6 +28,7 @@ public final class Joining {
             context.stores().takeOverIfRestored(table, log);
         }
         LaneVector floor = context.stores().join(table, log, table.schema().id());
+        noteAttachment(context, table, log);
         if (laneBelow(floor, log).isEmpty()) {
             return;
         }
@@ -37,6 +38,15 @@ public final class Joining {
             throw new LogErrors(Tenancy.of(table, now))
                     .deleted(lane, now.lanes().end().get(lane), floor.get(lane));
         });
+    }
+
+    private static void noteAttachment(WorkerContext context, Table table, Source log) {
+        LaneVector start = log.lanes().start();
+        if (IntStream.range(0, start.size())
+                        .anyMatch(lane -> start.get(lane) > 0 && log.lanes().revisionOf(lane) == 0)
+                && start.equals(Tenancy.of(table, log).attachedAt(new TableClient(context).retention()))) {
+            context.stores().log(table, log).proofs().noteAttachedAt(start);
+        }
     }
 
     private static OptionalInt laneBelow(LaneVector floor, Source log) {

@@ -276,7 +276,7 @@ final class KeptData implements AutoCloseable {
                 new Retention.Departed(retention.version() + 1, 0, 0, log.name(), SourceKind.LOG, log.location());
         try {
             Store store = stores.open(retention.catalogId(), name, source);
-            if (!store.kept().isEmpty()) {
+            if (!store.kept().isEmpty() || ((LogStore) store).holds().isHeldBy(name)) {
                 places.add(new Place(log.location(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
             }
         } catch (StoreException e) {
@@ -422,6 +422,11 @@ final class KeptData implements AutoCloseable {
     }
 
     List<String> keptIn(Place place) {
+        if (place.departed().filter(log -> log.tableId() == 0).isPresent()
+                && place.store().kept().isEmpty()) {
+            return List.of(
+                    "the log is not trimmed, because this table holds it, though the catalog does not have the table");
+        }
         Optional<String> forgotten =
                 place.departed().flatMap(source -> ConfirmedRows.forgottenIn(place.store(), source, retention));
         return Stream.concat(place.store().kept().stream(), forgotten.stream()).toList();

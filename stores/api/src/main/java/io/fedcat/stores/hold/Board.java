@@ -12,7 +12,7 @@ public interface Board {
     /** Begins the names of the copies that ingests post of their notes. They hold no record back. */
     String INGEST_PREFIX = "ingest-";
 
-    /** This and the next begin the names of notes that an earlier release left. Nothing reads them, and they hold none back either. */
+    /** This and the next begin the names of notes that an earlier release left. They hold none back either, so new kinds of notes begin so too. */
     String MAPPING_PREFIX = "mapping-";
 
     String PLACES_PREFIX = "places-";
@@ -28,4 +28,14 @@ public interface Board {
 
     /** Takes down those of these notes that are still there. */
     void remove(Collection<String> names);
+
+    /** A positive number that a copy of the board does not have, or 0 if there is none. */
+    default long place() {
+        return 0;
+    }
+
+    /** Whether only a copy has another {@link #place}. If so, a permit does not count in one. */
+    default boolean isPlaceLasting() {
+        return false;
+    }
 }

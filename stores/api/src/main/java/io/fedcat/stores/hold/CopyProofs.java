@@ -4,7 +4,6 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.hold.Holds.Note;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,13 +18,19 @@ import java.util.stream.IntStream;
  * both the catalog whose hand-offs it is about and the records at its positions. Each proof counts only as far as neither has changed.
  */
 public final class CopyProofs {
-    private final Holds holds;
+    /** Begins the name of a proof. It holds nothing. */
+    static final String COPIED = "copied-";
+
+    /** Likewise for a note of where a source was attached. Its name follows. */
+    private static final String ATTACHED = Board.PLACES_PREFIX + "attached-";
+
+    private final Notes holds;
     private final Tenancy tenancy;
     private final Consumer<LaneBounds> check;
 
     /** @param check throws a {@link MissingDataException} unless the log holds what was published */
     public CopyProofs(Holds holds, Tenancy tenancy, Consumer<LaneBounds> check) {
-        this.holds = holds;
+        this.holds = holds.notes();
         this.tenancy = tenancy;
         this.check = check;
     }
@@ -36,8 +41,8 @@ public final class CopyProofs {
                 .values());
         // What a hold has let go was either checked, or let go by an earlier release. An older one may be a namesake's.
         proofs.addAll(holdsSince(attachedIn));
-        Collection<Note> takeovers =
-                holds.read(name -> name.startsWith(Holds.TAKEOVER), this::isOwn).values();
+        Collection<Note> takeovers = holds.read(name -> name.startsWith(KeepMarks.TAKEOVER), this::isOwn)
+                .values();
         LaneVector.Editor checked = known.edit(shown.count());
         for (Note proof : proofs) {
             int[] further = IntStream.range(0, shown.count())
@@ -57,7 +62,7 @@ public final class CopyProofs {
     public void note(LaneBounds shown) {
         Map<String, Note> old = notes(version -> version <= ownVersion());
         holds.post(
-                Holds.COPIED,
+                COPIED,
                 new Note(
                         tenancy.catalogId(),
                         tenancy.table(),
@@ -71,6 +76,29 @@ public final class CopyProofs {
     /** See {@link io.fedcat.stores.LogStore#forgetCheckedForCopies}. */
     public void forget(long droppedIn) {
         holds.remove(notes(version -> version < droppedIn).keySet());
+        holds.remove(holds.read(name -> name.startsWith(ATTACHED), note -> isOwn(note) && note.version() < droppedIn)
+                .keySet());
+    }
+
+    /** The catalog forgets that once the source is detached and the log attached again. No record below it has a copy. */
+    public void noteAttachedAt(LaneVector first) {
+        if (!attachments().contains(first)) {
+            holds.post(
+                    ATTACHED + tenancy.source() + "-",
+                    Note.of(tenancy.catalogId(), tenancy.table(), ownVersion(), first));
+        }
+    }
+
+    /** Where sources of this name have {@linkplain #noteAttachedAt been attached}. */
+    public List<LaneVector> attachments() {
+        return holds
+                .read(
+                        name -> name.startsWith(ATTACHED + tenancy.source() + "-"),
+                        note -> isOwn(note) && note.version() == ownVersion())
+                .values()
+                .stream()
+                .map(Note::start)
+                .toList();
     }
 
     /** See {@link io.fedcat.stores.LogStore#heldFrom}. */
@@ -113,7 +141,7 @@ public final class CopyProofs {
     }
 
     private Map<String, Note> notes(LongPredicate version) {
-        return holds.read(name -> name.startsWith(Holds.COPIED), note -> isOwn(note) && version.test(note.version()));
+        return holds.read(name -> name.startsWith(COPIED), note -> isOwn(note) && version.test(note.version()));
     }
 
     private Collection<Note> holdsSince(long version) {

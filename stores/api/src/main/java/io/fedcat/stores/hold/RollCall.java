@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.hold.Holds.Note;
 import io.fedcat.stores.hold.Roster.Entry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +21,7 @@ final class RollCall {
     /** Begins the name of a note among the holds, for a table that was on the roster without one. An earlier release takes it for a hold on everything. */
     static final String AWAITED = "awaited-";
 
-    private final Holds holds;
+    private final Notes holds;
     private final Roster roster;
     private final List<Entry> listed;
     private final List<String> lossNotes;
@@ -30,16 +29,16 @@ final class RollCall {
     private final List<Entry> holders = new ArrayList<>();
     private final Map<String, Entry> awaited = new HashMap<>();
 
-    RollCall(Holds holds, Roster roster) {
+    RollCall(Notes holds, Roster roster) {
         this.holds = holds;
         this.roster = roster;
         Roster.Listing listing = roster.list();
         this.listed = listing.entries();
         this.lossNotes = listing.lossNotes();
         Map<String, Note> notes = holds.read(
-                name -> name.startsWith(AWAITED) || name.startsWith(Holds.LOSS_MARK) || Holds.isHoldOrFloor(name),
+                name -> name.startsWith(AWAITED) || name.startsWith(KeepMarks.LOSS_MARK) || Notes.isHoldOrFloor(name),
                 note -> !note.isFloor());
-        this.hasLossMark = notes.keySet().removeIf(name -> name.startsWith(Holds.LOSS_MARK));
+        this.hasLossMark = notes.keySet().removeIf(name -> name.startsWith(KeepMarks.LOSS_MARK));
         notes.forEach((name, note) -> {
             Entry entry = new Entry(note.catalogId(), requireNonNull(note.table()), note.version());
             if (name.startsWith(AWAITED)) {

@@ -19,25 +19,28 @@ import java.util.function.Consumer;
 public record TrimLimit(LaneVector below, List<String> withheld) {
     /**
      * @param first for every lane that the log has, the first position that it still holds
-     * @param check see {@link Holds#outdatedHold}
+     * @param check see {@link Doubts#outdatedHold}
      */
     public static TrimLimit of(
             Tenancy tenancy, Retention retention, LaneVector first, Holds holds, Consumer<LaneBounds> check) {
-        Optional<String> doubt = holds.lostBoards(tenancy.table(), tenancy.source())
-                .or(() -> holds.missingHold(retention, tenancy.identity()))
-                .or(holds::lostHold)
-                .or(() -> holds.outdatedHold(tenancy.table(), check))
-                .or(() -> holds.missingPermit(tenancy.table(), tenancy.source()));
+        Doubts doubts = holds.doubts();
+        Optional<String> doubt = doubts.lostBoards(tenancy.table(), tenancy.source())
+                .or(() -> doubts.missingHold(retention, tenancy.identity()))
+                .or(doubts::lostHold)
+                .or(() -> doubts.forgottenReader(tenancy.table(), tenancy.source()))
+                .or(() -> doubts.outdatedHold(tenancy.table(), check))
+                .or(() -> doubts.missingPermit(tenancy.table(), tenancy.source()));
         if (doubt.isPresent()) {
             return new TrimLimit(LaneVector.EMPTY, List.of(doubt.get()));
         }
         LaneVector attachedAt = tenancy.attachedAt(retention);
         LaneVector start = tenancy.lowest(retention, Retention.Store::start);
         // Another table took the records below the floor, and has let them go.
-        LaneVector floor = holds.floor(first.size());
+        LaneVector floor = holds.floors().floor(first.size());
         long[] below = new long[Math.min(attachedAt.size(), first.size())];
         List<String> withheld = new ArrayList<>();
-        holds.keepers()
+        holds.keepMarks()
+                .keepers()
                 .forEach(table -> withheld.add(
                         ("the records that a restore of %1$s found, or that its hand-offs did not copy, are kept, and so are all later ones."
                                         + " To free the space: fedcat backup discard %1$s --yes")

@@ -3,9 +3,12 @@ package io.fedcat.stores.hold;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -14,23 +17,33 @@ import java.util.function.Predicate;
  * of a new log, so nothing is trimmed without this word, which lies among the holds and is lost with them.
  *
  * <p>It has two halves with one random id: a question, posted before the holds are looked at, and the answer. A board that is replaced
- * in between gets only the answer, which counts for nothing alone.
+ * in between gets only the answer, which counts for nothing alone. In place of a version, the answer has the board's {@linkplain Board#place place}.
  */
-final class TrimPermit {
+record TrimPermit(Board board) {
     // Workers of format level 11 pass over a takeover that names no table. They would take any other new name for a
     // hold.
-    private static final String QUESTION = Holds.TAKEOVER + "question-";
-    private static final String ANSWER = Holds.TAKEOVER + "permit-";
-    private static final byte[] BLANK =
-            Json.write(new Holds.Note(CatalogId.NONE, null, 0, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
+    private static final String QUESTION = KeepMarks.TAKEOVER + "question-";
+    private static final String ANSWER = KeepMarks.TAKEOVER + "permit-";
 
-    private TrimPermit() {}
+    /** @param notes one reading of the board */
+    boolean isAmong(Map<String, byte[]> notes) {
+        Collection<Long> places = placesIn(notes).values();
+        return board.isPlaceLasting() ? places.contains(0L) || places.contains(board.place()) : !places.isEmpty();
+    }
 
-    /** @param names of all the notes in one reading of the board */
-    static boolean isAmong(Set<String> names) {
-        return names.stream()
-                .anyMatch(
-                        name -> name.startsWith(ANSWER) && names.contains(QUESTION + name.substring(ANSWER.length())));
+    boolean wasGivenInThisPlace(Map<String, byte[]> notes) {
+        return placesIn(notes).containsValue(board.place());
+    }
+
+    /** Gives a board without a permit one, if {@code isWhole} says so of its notes' names. A permit that names no place gets one. */
+    void grantIf(Predicate<Set<String>> isWhole) {
+        Map<String, byte[]> notes = board.read();
+        Map<String, Long> places = placesIn(notes);
+        if (places.isEmpty() && isWhole.test(notes.keySet())) {
+            ask(again -> isWhole.test(again.keySet()));
+        } else if (places.containsValue(0L) && board.place() != 0) {
+            ask(again -> placesIn(again).containsValue(0L));
+        }
     }
 
     /**
@@ -38,16 +51,38 @@ final class TrimPermit {
      *
      * @return false if it does not, or if the board was replaced before that reading
      */
-    static boolean ask(Board board, Predicate<Map<String, byte[]>> isWhole) {
+    boolean ask(Predicate<Map<String, byte[]>> isWhole) {
         String id = UUID.randomUUID().toString();
-        board.post(QUESTION + id, BLANK);
+        board.post(QUESTION + id, naming(0));
+        long place = board.place();
         Map<String, byte[]> notes = board.read();
         boolean granted = notes.containsKey(QUESTION + id) && isWhole.test(notes);
-        if (granted && !isAmong(notes.keySet())) {
-            board.post(ANSWER + id, BLANK);
+        Map<String, Long> earlier = granted ? placesIn(notes) : Map.of();
+        List<String> ended = new ArrayList<>();
+        if (granted && !earlier.containsValue(place)) {
+            board.post(ANSWER + id, naming(place));
         } else {
-            board.remove(List.of(QUESTION + id));
+            ended.add(QUESTION + id);
         }
+        earlier.forEach((other, itsPlace) -> {
+            if (itsPlace != place) {
+                ended.addAll(List.of(ANSWER + other, QUESTION + other));
+            }
+        });
+        new Notes(board).remove(ended);
         return granted;
+    }
+
+    /** By the id of each whole permit. */
+    private static Map<String, Long> placesIn(Map<String, byte[]> notes) {
+        Map<String, Long> places = new TreeMap<>();
+        Notes.among(notes, name -> name.startsWith(ANSWER), any -> true)
+                .forEach((name, answer) -> places.put(name.substring(ANSWER.length()), answer.version()));
+        places.keySet().removeIf(id -> !notes.containsKey(QUESTION + id));
+        return places;
+    }
+
+    private static byte[] naming(long place) {
+        return Json.write(new Note(CatalogId.NONE, null, place, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
     }
 }

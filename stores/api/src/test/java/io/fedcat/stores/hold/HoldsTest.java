@@ -73,9 +73,9 @@ class HoldsTest {
         board.notes.clear();
         holds.take(EVENTS, 6, 1);
 
-        assertThat(holds.lostHold()).get().asString().contains("test.audit");
+        assertThat(holds.doubts().lostHold()).get().asString().contains("test.audit");
         ofAnotherCatalog.take(AUDIT, 7, 1);
-        assertThat(holds.lostHold()).isEmpty();
+        assertThat(holds.doubts().lostHold()).isEmpty();
     }
 
     @ParameterizedTest
@@ -88,7 +88,7 @@ class HoldsTest {
         holds.take(EVENTS, 5, 1);
         roster.finish();
 
-        assertThat(holds.lostHold()).isEmpty();
+        assertThat(holds.doubts().lostHold()).isEmpty();
     }
 
     @ParameterizedTest
@@ -103,9 +103,9 @@ class HoldsTest {
 
         roster.notes.clear();
 
-        assertThat(holds.lostHold()).get().asString().contains("test.audit");
+        assertThat(holds.doubts().lostHold()).get().asString().contains("test.audit");
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
-        assertThat(holds.lostBoards(EVENTS, "log")).get().asString().contains("table trim test.events log");
+        assertThat(holds.doubts().lostBoards(EVENTS, "log")).get().asString().contains("table trim test.events log");
     }
 
     @ParameterizedTest
@@ -125,15 +125,15 @@ class HoldsTest {
     void aCatalogIsGivenUpByDeletingTheRosterAndThenDiscarding() {
         loseTheHoldsOfTwoCatalogs();
         holds.take(EVENTS, 5, 1);
-        holds.discardKept(EVENTS, 5);
-        assertThat(holds.lostHold()).isPresent();
+        holds.keepMarks().discardKept(EVENTS, 5);
+        assertThat(holds.doubts().lostHold()).isPresent();
 
         roster.notes.clear();
         holds.take(EVENTS, 5, 1);
-        holds.discardKept(EVENTS, 5);
+        holds.keepMarks().discardKept(EVENTS, 5);
 
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
-        assertThat(holds.lostHold()).isEmpty();
+        assertThat(holds.doubts().lostHold()).isEmpty();
     }
 
     @Test
@@ -158,7 +158,7 @@ class HoldsTest {
         board.finish();
 
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
-        assertThat(holds.lostHold()).isEmpty();
+        assertThat(holds.doubts().lostHold()).isEmpty();
     }
 
     @ParameterizedTest
@@ -171,7 +171,7 @@ class HoldsTest {
         board.finish();
 
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
-        assertThat(holds.lostHold()).isEmpty();
+        assertThat(holds.doubts().lostHold()).isEmpty();
     }
 
     /** Each letter is a loss, of the holds, the roster or both. One table's collector runs after each. */
@@ -193,7 +193,7 @@ class HoldsTest {
         }
 
         assertThat(trimmableWithAPermit(LaneVector.of(100))).isEqualTo(LaneVector.of(0));
-        holds.discardKept(EVENTS, 5);
+        holds.keepMarks().discardKept(EVENTS, 5);
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
         assertThat(roster.notes).hasSize(1);
     }
@@ -204,10 +204,10 @@ class HoldsTest {
         holds.take(EVENTS, 5, 1);
         holds.release(EVENTS, 5);
 
-        holds.discardKept(EVENTS, 5);
+        holds.keepMarks().discardKept(EVENTS, 5);
         holds.release(EVENTS, 5);
 
-        assertThat(holds.kept(EVENTS)).isEmpty();
+        assertThat(holds.keepMarks().kept(EVENTS)).isEmpty();
     }
 
     private void loseTheHoldsOfTwoCatalogs() {
@@ -246,7 +246,7 @@ class HoldsTest {
 
     private void restoreFrom(long... start) {
         holds.take(EVENTS, RESTORED_AT, 2);
-        holds.keepAfterRestore(EVENTS, RESTORED_AT, shownFrom(start), shownFrom(start)::end);
+        holds.keepMarks().keepAfterRestore(EVENTS, RESTORED_AT, shownFrom(start), shownFrom(start)::end);
     }
 
     private LaneVector checkedAfterTheRestore() {
@@ -302,7 +302,7 @@ class HoldsTest {
 
     private static Map<String, byte[]> permit() {
         InterruptedBoard board = new InterruptedBoard();
-        TrimPermit.ask(board, notes -> true);
+        new TrimPermit(board).ask(notes -> true);
         return board.notes;
     }
 }

@@ -38,13 +38,13 @@ class TrimPermitTest {
         ofAnotherCatalog.move(AUDIT, 7, LaneVector.of(30), LaneBounds.NONE);
         assertThat(holds.permitTrimming(holders -> false)).isFalse();
         assertThat(collect()).isEqualTo(NOTHING);
-        assertThat(holds.floor(1)).isEqualTo(NOTHING);
+        assertThat(holds.floors().floor(1)).isEqualTo(NOTHING);
 
         List<Holder> both = List.of(new Holder(otherId, AUDIT), new Holder(catalogId, EVENTS));
         assertThat(holds.permitTrimming(both::equals)).isTrue();
 
         assertThat(collect()).isEqualTo(LaneVector.of(30));
-        assertThat(holds.missingPermit(EVENTS, "log")).isEmpty();
+        assertThat(holds.doubts().missingPermit(EVENTS, "log")).isEmpty();
     }
 
     @ParameterizedTest
@@ -93,11 +93,11 @@ class TrimPermitTest {
     void aPermitEndsTheKeepMarkOfALossAndRepeatingItAddsNoNote() {
         holds.keepAllIfForgotten(EVENTS, 5);
         holds.take(EVENTS, 5, 1);
-        assertThat(holds.kept(EVENTS)).hasSize(1);
+        assertThat(holds.keepMarks().kept(EVENTS)).hasSize(1);
 
         holds.permitTrimming(holders -> true);
         assertThat(collect()).isEqualTo(MOVED);
-        assertThat(holds.kept(EVENTS)).isEmpty();
+        assertThat(holds.keepMarks().kept(EVENTS)).isEmpty();
 
         int notes = board.notes.size();
         holds.permitTrimming(holders -> true);
@@ -106,7 +106,7 @@ class TrimPermitTest {
 
     private void postHoldOfLevel11(CatalogId catalog, TableName table) {
         LaneVector none = LaneVector.EMPTY;
-        board.notes.put("hold-" + UUID.randomUUID(), Json.write(new Holds.Note(catalog, table, 5, none, none, none)));
+        board.notes.put("hold-" + UUID.randomUUID(), Json.write(new Note(catalog, table, 5, none, none, none)));
     }
 
     private void loseBothBoards() {

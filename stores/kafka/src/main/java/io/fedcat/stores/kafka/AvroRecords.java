@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -167,11 +168,21 @@ final class AvroRecords {
         if (path == null) {
             return schema;
         }
-        String[] parts = path.split("\\.", 2);
-        Schema.Field field = schema.getType() == Schema.Type.RECORD ? schema.getField(parts[0]) : null;
-        Schema inner =
-                schema.getType() == Schema.Type.MAP ? schema.getValueType() : field == null ? null : field.schema();
-        return inner == null ? Schema.create(Schema.Type.NULL) : schemaAt(inner, parts.length == 1 ? null : parts[1]);
+        Schema none = Schema.create(Schema.Type.NULL);
+        for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+            Schema inner = childOf(schema, path.substring(0, dot));
+            Schema found = inner == null ? none : schemaAt(inner, path.substring(dot + 1));
+            if (found.getType() != Schema.Type.NULL) {
+                return found;
+            }
+        }
+        // A map's key may hold dots itself.
+        return schemaAt(Objects.requireNonNullElse(childOf(schema, path), none), null);
+    }
+
+    private static @Nullable Schema childOf(Schema parent, String name) {
+        Schema.Field field = parent.getType() == Schema.Type.RECORD ? parent.getField(name) : null;
+        return parent.getType() == Schema.Type.MAP ? parent.getValueType() : field == null ? null : field.schema();
     }
 
     private static Step oneOf(List<Step> branches) {

@@ -1,12 +1,9 @@
 package io.fedcat.stores.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
@@ -14,11 +11,11 @@ import io.fedcat.stores.LogTail;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.hold.MirroredFloors;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -28,11 +25,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,19 +36,14 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** A log that is a Kafka topic: a lane is a partition, and a position an offset. */
 final class KafkaLog implements LogStore {
-    /** Bounds the search for a young record. Stopping early only leaves some old records for the next hand-off. */
-    private static final long MAX_SCANNED_POSITIONS = 250_000;
-
     /** A mover asks about every lane in every round. */
     private static final Duration POLICY_KEPT_FOR = Duration.ofSeconds(2);
 
@@ -66,16 +56,8 @@ final class KafkaLog implements LogStore {
     private final WriterSchemas schemas;
     private final RangeFetch rangeFetch;
     private final TailFetch tailFetch;
+    private final TimeSearch timeSearch;
     private volatile @Nullable KnownPolicy knownPolicy;
-
-    /** By lane, the young record that the last scan found. It spares a mover a fetch in every round. */
-    private final Map<Integer, Timed> lastYoung = new ConcurrentHashMap<>();
-
-    private record Timed(long offset, long timeMs) {
-        boolean isWithin(long fromMs, long toMs) {
-            return timeMs >= fromMs && timeMs <= toMs;
-        }
-    }
 
     private record KnownPolicy(TopicPolicy policy, long readAtNanos) {}
 
@@ -87,6 +69,7 @@ final class KafkaLog implements LogStore {
         this.checks = new TopicChecks(topic, new LogErrors(tenancy));
         this.rangeFetch = new RangeFetch(topic, checks);
         this.tailFetch = new TailFetch(topic, checks);
+        this.timeSearch = new TimeSearch(topic);
         this.schemas = new WriterSchemas(clients.settings());
     }
 
@@ -110,6 +93,16 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public Holds holds() {
+        return holds(checks.requireSameTopic());
+    }
+
+    @Override
+    public CopyProofs proofs() {
+        return proofs(checks.requireSameTopic());
+    }
+
+    @Override
     public boolean permitTrimming(Predicate<List<Holder>> areAll) {
         return holds(checks.requireSameTopic()).permitTrimming(areAll);
     }
@@ -126,7 +119,8 @@ final class KafkaLog implements LogStore {
     public LaneVector floor(int lanes) {
         TopicDescription description = checks.requireSameTopic();
         return orTopicStarts(
-                description, boardOf(description).exists() ? holds(description).floor(lanes) : LaneVector.zeros(lanes));
+                description,
+                boardOf(description).exists() ? holds(description).floors().floor(lanes) : LaneVector.zeros(lanes));
     }
 
     @Override
@@ -327,29 +321,7 @@ final class KafkaLog implements LogStore {
                 .map(stay -> Instant.now().minus(stay))
                 .filter(wanted::isBefore)
                 .orElse(wanted);
-        Map<Integer, ListOffsetsResultInfo> first =
-                topic.firstFrom(ranges.stream().map(LaneRange::lane).toList(), time.toEpochMilli());
-        return ranges.stream()
-                .mapToLong(range -> positionAt(range, time, requireNonNull(first.get(range.lane()))))
-                .toArray();
-    }
-
-    /** @param first the partition's first record from that time on */
-    private long positionAt(LaneRange range, Instant time, ListOffsetsResultInfo first) {
-        if (first.offset() < 0 || first.offset() >= range.to()) {
-            return range.to();
-        }
-        long from = Math.max(range.from(), first.offset());
-        long latestMs = LaneStore.latestPlausibleMs(time);
-        Timed found = new Timed(first.offset(), first.timestamp());
-        // The broker's search always begins at the start of the partition. So it cannot look past a record of the
-        // future, nor past one that has moved already.
-        boolean isYoung = Stream.of(found, lastYoung.get(range.lane()))
-                .anyMatch(record ->
-                        record != null && record.offset() == from && record.isWithin(time.toEpochMilli(), latestMs));
-        return isYoung
-                ? from
-                : scanForTime(range.onFrom(from).upTo(from + MAX_SCANNED_POSITIONS), time.toEpochMilli(), latestMs);
+        return timeSearch.positionsAt(ranges, time);
     }
 
     @Override
@@ -373,8 +345,10 @@ final class KafkaLog implements LogStore {
         }
         int partitions = description.partitions().size();
         LaneVector limit = trimLimit(description, retention).below();
-        long bytes = topic.starts(partitions).hasReached(limit) ? 0 : trim(holds.trimmable(limit));
-        holds.removeFloorsReachedBy(topic.starts(partitions));
+        long bytes = topic.starts(partitions).hasReached(limit)
+                ? 0
+                : new TopicTrim(topic, checks).below(holds.trimmable(limit));
+        holds.floors().removeFloorsReachedBy(topic.starts(partitions));
         return bytes;
     }
 
@@ -383,6 +357,7 @@ final class KafkaLog implements LogStore {
         TopicDescription description = checks.requireSameTopic();
         // Committed records may lie behind an open transaction, above the stable offsets.
         holds(description)
+                .keepMarks()
                 .keepAfterRestore(
                         tenancy.table(),
                         restoredAt,
@@ -393,7 +368,7 @@ final class KafkaLog implements LogStore {
     @Override
     public void keepHoldsFromBefore(long restoredAt) {
         try {
-            holds(topic.describe()).keepHoldsFromBefore(tenancy.table(), restoredAt);
+            holds(topic.describe()).keepMarks().keepHoldsFromBefore(tenancy.table(), restoredAt);
         } catch (MissingDataException deleted) {
             // There are no holds then that a collector could end.
         }
@@ -425,13 +400,13 @@ final class KafkaLog implements LogStore {
 
     @Override
     public void keepUncopied(long version, LaneVector from) {
-        holds(checks.requireSameTopic()).keepUncopied(tenancy.table(), version, from);
+        holds(checks.requireSameTopic()).keepMarks().keepUncopied(tenancy.table(), version, from);
     }
 
     @Override
     public List<String> kept() {
         try {
-            return holds(topic.describe()).kept(tenancy.table());
+            return holds(topic.describe()).keepMarks().kept(tenancy.table());
         } catch (MissingDataException deleted) {
             // Without the topic there are no records, and without its board no marks.
             return List.of();
@@ -440,12 +415,12 @@ final class KafkaLog implements LogStore {
 
     @Override
     public LaneVector keptFrom(int lanes, boolean ofRestoresToo) {
-        return holds(topic.describe()).keptFrom(tenancy.table(), lanes, ofRestoresToo);
+        return holds(topic.describe()).keepMarks().keptFrom(tenancy.table(), lanes, ofRestoresToo);
     }
 
     @Override
     public void discardKept(long version) {
-        holds(topic.describe()).discardKept(tenancy.table(), version);
+        holds(topic.describe()).keepMarks().discardKept(tenancy.table(), version);
     }
 
     @Override
@@ -478,7 +453,8 @@ final class KafkaLog implements LogStore {
     }
 
     private Holds holds(TopicDescription description) {
-        return new Holds(boardOf(description), new RosterTopic(topic, description), tenancy.catalogId());
+        RosterTopic roster = new RosterTopic(topic, description);
+        return new Holds(new MirroredFloors(boardOf(description), roster.ofFloors()), roster, tenancy.catalogId());
     }
 
     private CopyProofs proofs(TopicDescription description) {
@@ -506,54 +482,5 @@ final class KafkaLog implements LogStore {
     private TrimLimit trimLimit(TopicDescription description, Retention retention) {
         return TrimLimit.of(
                 tenancy, retention, topic.starts(description.partitions().size()), holds(description), this::check);
-    }
-
-    /** The first position of a range whose timestamp is from {@code fromMs} to {@code toMs}, or the range's end. */
-    private long scanForTime(LaneRange range, long fromMs, long toMs) {
-        try (Cursor cursor = new Cursor(topic, range.lane(), range.from(), range.to())) {
-            for (ConsumerRecord<byte[], byte[]> record = cursor.next(); record != null; record = cursor.next()) {
-                Timed timed = new Timed(record.offset(), record.timestamp());
-                if (timed.isWithin(fromMs, toMs)) {
-                    lastYoung.put(range.lane(), timed);
-                    return record.offset();
-                }
-            }
-            return range.to();
-        } catch (UnreadableRecordException forTheCopyToReport) {
-            return range.to();
-        }
-    }
-
-    /** Kafka does not say what a deletion frees, so that is judged by the first record to go. */
-    private long trim(LaneVector unheld) {
-        LaneVector starts = topic.starts(Math.min(unheld.size(), topic.partitions()));
-        NavigableMap<Integer, Long> due = new TreeMap<>();
-        long records = 0;
-        for (int lane = 0; lane < starts.size(); lane++) {
-            if (unheld.get(lane) > starts.get(lane)) {
-                due.put(lane, unheld.get(lane));
-                records += unheld.get(lane) - starts.get(lane);
-            }
-        }
-        if (due.isEmpty()) {
-            return 0;
-        }
-        int lane = due.firstKey();
-        long recordBytes = sizeOfFirst(lane, starts.get(lane), unheld.get(lane));
-        // Kafka deletes by name and not by id, so the last look comes as late as it can.
-        checks.requireSameTopic();
-        topic.deleteBelow(due);
-        return records * recordBytes;
-    }
-
-    private long sizeOfFirst(int lane, long from, long to) {
-        try (Cursor cursor = new Cursor(topic, lane, from, to)) {
-            ConsumerRecord<byte[], byte[]> first = cursor.next();
-            return first == null ? 1 : Math.max(1, first.serializedValueSize());
-        } catch (MissingDataException trimmedMeanwhile) {
-            return 0;
-        } catch (UnreadableRecordException discarded) {
-            return 1;
-        }
     }
 }

@@ -94,7 +94,7 @@ final class ProtobufFiles {
             FileDescriptorProto file =
                     FileDescriptorProto.parseFrom(Base64.getDecoder().decode(serialized));
             return FileDescriptor.buildFrom(
-                    file.toBuilder().setName(name).build(),
+                    ProtobufDialects.rewritten(file).setName(name).build(),
                     Stream.concat(WELL_KNOWN.stream(), imported.stream()).toArray(FileDescriptor[]::new),
                     true);
         } catch (IllegalArgumentException | InvalidProtocolBufferException e) {

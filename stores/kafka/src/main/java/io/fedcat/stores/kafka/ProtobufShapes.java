@@ -43,7 +43,7 @@ final class ProtobufShapes {
     }
 
     private Shape single(FieldDescriptor field) {
-        return switch (field.getType()) {
+        return switch (ProtobufDialects.typeOf(field)) {
             case BOOL -> Shape.of(Kind.BOOLEAN);
             case INT32, SINT32, SFIXED32 -> Shape.of(Kind.INT);
             case INT64, SINT64, SFIXED64, UINT32, FIXED32 -> Shape.of(Kind.LONG);

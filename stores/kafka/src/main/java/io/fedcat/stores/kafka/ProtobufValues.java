@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.fedcat.model.codec.Utf8;
 import io.fedcat.stores.error.StoreException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -107,7 +108,9 @@ final class ProtobufValues {
     }
 
     private static @Nullable Object single(Object value, FieldDescriptor field) {
-        return switch (field.getType()) {
+        return switch (ProtobufDialects.typeOf(field)) {
+            case STRING ->
+                value instanceof ByteString bytes ? Utf8.decode(bytes.toByteArray(), 0, bytes.size()) : value;
             case MESSAGE, GROUP -> of((Message) value);
             case ENUM -> {
                 // A number that the schema does not name has no index.

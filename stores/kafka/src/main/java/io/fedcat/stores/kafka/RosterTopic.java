@@ -11,7 +11,16 @@ import org.apache.kafka.common.errors.AuthorizationException;
  * The board of a log's roster, in the compacted topic {@code fedcat-roster.<topic>}. It only witnesses the holds, so unlike theirs it
  * is made again unasked. Credentials that were set up for an earlier release have no right to it, and go on without it.
  */
-record RosterTopic(Topic log, TopicDescription ofLog) implements Board {
+record RosterTopic(Topic log, TopicDescription ofLog, String keyPrefix) implements Board {
+    RosterTopic(Topic log, TopicDescription ofLog) {
+        this(log, ofLog, "");
+    }
+
+    /** A second board in the same topic, for the copies of floors. */
+    RosterTopic ofFloors() {
+        return new RosterTopic(log, ofLog, "floors/");
+    }
+
     @Override
     public Map<String, byte[]> read() {
         TopicBoard board = board();
@@ -41,12 +50,19 @@ record RosterTopic(Topic log, TopicDescription ofLog) implements Board {
 
     @Override
     public void remove(Collection<String> names) {
-        board().remove(names);
+        TopicBoard board = board();
+        try {
+            if (board.exists()) {
+                board.remove(names);
+            }
+        } catch (StoreException e) {
+            rethrowUnlessDenied(e);
+        }
     }
 
     /** A new one for each use, since a board refuses a topic that was made again. */
     private TopicBoard board() {
-        return new TopicBoard(log, ofLog.topicId(), "fedcat-roster.");
+        return new TopicBoard(log, keyPrefix + ofLog.topicId() + "/", "fedcat-roster.");
     }
 
     private static void rethrowUnlessDenied(StoreException failure) {

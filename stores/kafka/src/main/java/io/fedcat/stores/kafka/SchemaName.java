@@ -30,6 +30,7 @@ sealed interface SchemaName {
     }
 
     record Guid(UUID guid) implements Registered {
+        static final String ROUTE = "/schemas/guids/";
         private static final int LENGTH = 1 + 2 * Long.BYTES;
 
         @Override
@@ -39,7 +40,7 @@ sealed interface SchemaName {
 
         @Override
         public String path() {
-            return "/schemas/guids/" + guid;
+            return ROUTE + guid;
         }
     }
 

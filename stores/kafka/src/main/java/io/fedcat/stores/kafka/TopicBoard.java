@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -57,12 +58,12 @@ final class TopicBoard implements Board {
     private long seen;
 
     TopicBoard(Topic log, Uuid topicId) {
-        this(log, topicId, "fedcat-holds.");
+        this(log, topicId + "/", "fedcat-holds.");
     }
 
-    TopicBoard(Topic log, Uuid topicId, String namePrefix) {
+    TopicBoard(Topic log, String keyPrefix, String namePrefix) {
         this.log = log;
-        this.prefix = topicId + "/";
+        this.prefix = keyPrefix;
         this.topic = new Topic(log.clients(), namePrefix + log.name(), PROPAGATION);
     }
 
@@ -94,6 +95,19 @@ final class TopicBoard implements Board {
     @Override
     public synchronized void remove(Collection<String> names) {
         send(names.stream().map(name -> record(name, null)).toList());
+    }
+
+    @Override
+    public synchronized long place() {
+        if (known == null) {
+            requireSound();
+        }
+        return requireNonNull(known).getLeastSignificantBits() >>> 1;
+    }
+
+    @Override
+    public boolean isPlaceLasting() {
+        return true;
     }
 
     private long end() {

@@ -145,7 +145,7 @@ final class WriterSchemas {
         StoreException failure = null;
         for (RegistryAddress server : RegistryAddress.parseAll(REGISTRY, required(REGISTRY))) {
             try {
-                Optional<Reply> reply = fetch(server, path);
+                Optional<Reply> reply = fetch(server, path, false);
                 if (reply.isPresent()) {
                     return reply;
                 }
@@ -159,7 +159,8 @@ final class WriterSchemas {
         return Optional.empty();
     }
 
-    private Optional<Reply> fetch(RegistryAddress registry, String path) {
+    /** @param isUp whether the registry has just answered as one */
+    private Optional<Reply> fetch(RegistryAddress registry, String path, boolean isUp) {
         String url = registry.url() + path;
         try {
             HttpURLConnection http = (HttpURLConnection) URI.create(url).toURL().openConnection();
@@ -171,7 +172,18 @@ final class WriterSchemas {
                         "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
             }
             if (http.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
-                requireFromRegistry(http);
+                int code = errorCodeOf(http);
+                if (code == HttpURLConnection.HTTP_NOT_FOUND && path.startsWith(SchemaName.Guid.ROUTE)) {
+                    // So answers a registry from before GUIDs, whose clients send none.
+                    if (!isUp) {
+                        var unused = fetch(registry, new SchemaName.Id(Integer.MAX_VALUE).path(), false);
+                        return fetch(registry, path, true);
+                    }
+                } else if (!NOT_REGISTERED.contains(code)) {
+                    // A proxy that has lost its registry answers 404 too, and so does a wrong URL.
+                    throw new IOException(
+                            "expected a schema, or the registry's error code for an unknown one; found another 404, as from a proxy. Check the registry and its URL");
+                }
                 return Optional.empty();
             }
             try (InputStream reply = http.getInputStream()) {
@@ -182,18 +194,14 @@ final class WriterSchemas {
         }
     }
 
-    /** A proxy that has lost its registry answers 404 too, and so does a wrong URL. */
-    private static void requireFromRegistry(HttpURLConnection notFound) throws IOException {
-        String foreign =
-                "expected a schema, or the registry's error code for an unknown one; found another 404, as from a proxy. Check the registry and its URL";
+    /** It is 0 if the reply is no registry's. */
+    private static int errorCodeOf(HttpURLConnection notFound) throws IOException {
         try (InputStream body = notFound.getErrorStream()) {
-            if (body == null
-                    || !NOT_REGISTERED.contains(
-                            Json.readReply(body.readAllBytes(), Refusal.class).code())) {
-                throw new IOException(foreign);
-            }
+            return body == null
+                    ? 0
+                    : Json.readReply(body.readAllBytes(), Refusal.class).code();
         } catch (CatalogException noRefusal) {
-            throw new IOException(foreign, noRefusal);
+            return 0;
         }
     }
 

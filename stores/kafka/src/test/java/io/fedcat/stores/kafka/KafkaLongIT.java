@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -446,6 +447,43 @@ class KafkaLongIT extends LogStoreContract {
                 .isThrownBy(() -> log.join(1, 2))
                 .withMessageContaining("cleanup.policy=compact");
         assertThat(read(0, 10)).hasSize(10);
+    }
+
+    @Test
+    void holdsThatArePutBackIntoANewTopicBringNoPermit() throws Exception {
+        log.append(0, ids(0, 10));
+        log.join(1, 2);
+        Map<String, byte[]> notes = log.board().read();
+        loseTheHolds();
+        LogStore later = anotherProcess().log(events.table(), events.source());
+        notes.forEach(later.board()::post);
+        Retention moved = events.retaining(LaneVector.of(10), LaneVector.EMPTY);
+
+        later.collect(moved);
+        assertThat(later.firstPositions(1).get(0)).isZero();
+        assertThat(later.withheld(moved)).singleElement().asString().contains("table trim");
+
+        later.permitTrimming(holders -> true);
+        later.collect(moved);
+        assertThat(later.firstPositions(1).get(0)).isEqualTo(10);
+    }
+
+    @Test
+    void aTableLearnsOfATrimUnderWayThoughTheHoldsAreLost() throws Exception {
+        log.append(0, ids(0, 10));
+        log.holds().move(events.table().name(), 1, LaneVector.of(10), LaneBounds.NONE);
+        assertThat(log.holds().trimmable(LaneVector.of(10))).isEqualTo(LaneVector.of(10));
+
+        loseTheHolds();
+
+        assertThat(anotherProcess().log(events.table(), events.source()).join(2, 1))
+                .isEqualTo(LaneVector.of(10));
+    }
+
+    private void loseTheHolds() throws Exception {
+        admin.deleteTopics(List.of("fedcat-holds." + topic)).all().get();
+        await().atMost(PATIENCE).until(() -> !admin.listTopics().names().get().contains("fedcat-holds." + topic));
+        broker.createTopic("fedcat-holds." + topic, 1, Map.of("cleanup.policy", "compact"));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -175,6 +176,52 @@ class RecordDecoderTest {
         RecordedProducer.answer(registry, "/schemas/ids/80", 404, page);
 
         assertThatExceptionOfType(UnreadableRecordException.class).isThrownBy(() -> read(join(id(80), JSON)));
+    }
+
+    @Test
+    void garbageThatSeemsToNameAGuidIsBadOnlyIfTheRegistryIsUpAndHasNoRouteForThem() {
+        String noRoute = "{\"error_code\": 404}";
+        byte[] garbage = "\1this is no record of any schema".getBytes(UTF_8);
+        RecordedProducer.answer(registry, "/schemas/guids/", 404, noRoute);
+        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> read(garbage));
+
+        RecordedProducer.answer(registry, "/schemas/ids/" + Integer.MAX_VALUE, 404, noRoute);
+        assertThatExceptionOfType(UnreadableRecordException.class).isThrownBy(() -> read(garbage));
+    }
+
+    @Test
+    void aFieldOfAProtobufEditionGoesByItsFeatures() throws IOException {
+        registerProtobuf("""
+        syntax: "editions" edition: EDITION_2023 message_type {name: "M" field {name: "v" number: 1 type: TYPE_INT32}
+          field {name: "plain" number: 2 type: TYPE_INT32 options {features {field_presence: IMPLICIT}}}
+          field {name: "inner" number: 3 type: TYPE_MESSAGE type_name: ".M" options {features {message_encoding: DELIMITED}}}}""");
+
+        assertThat(readProtobuf("", "v", "int")).isNull();
+        assertThat(readProtobuf("0800", "v", "int")).isEqualTo(0);
+        assertThat(readProtobuf("", "plain", "int")).isEqualTo(0);
+        assertThat(readProtobuf("1b08071c", "inner.v", "int")).isEqualTo(7);
+    }
+
+    @Test
+    void aTextOfProto2ThatIsNotUtf8FailsOnlyItsOwnColumn() throws IOException {
+        registerProtobuf("""
+        message_type {name: "M" field {name: "v" number: 1 type: TYPE_STRING} field {name: "w" number: 2 type: TYPE_STRING}}""");
+
+        assertThat(readProtobuf("0a01e91202c3a9", "w", "string")).isEqualTo("é");
+        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> readProtobuf("0a01e9", "v", "string"));
+    }
+
+    @Test
+    void aRecordUnderAnAvroMapsKeyWithADotFitsAStruct() {
+        register("/schemas/ids/87", Map.of("schema", """
+        {"type": "record", "name": "R", "fields": [{"name": "parts", "type": {"type": "map", "values": %s}}]}""".formatted(OTHER)));
+        Object found = TopicSamplerTest.read(
+                new WriterSchemas(Map.of("schema.registry.url", url())),
+                AvroRecordsTest.at(0, 0, join(id(87), new byte[] {2, 6, 'a', '.', 'b', 14, 0})),
+                "parts.a.b",
+                "struct<id: long>");
+
+        assertThat(Values.text(requireNonNull(found))).isEqualTo("{\"id\":7}");
     }
 
     @Test

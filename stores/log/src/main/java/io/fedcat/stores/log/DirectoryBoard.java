@@ -11,15 +11,25 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** A board with a file for each note. */
-record DirectoryBoard(Path directory) implements Board {
+record DirectoryBoard(Path directory, LongSupplier placeOfLog) implements Board {
     private static final String SUFFIX = ".json";
     private static final int MAX_NOTE_BYTES = 8 << 20;
 
     /** Whoever writes the log can add any number of notes, and their reader may serve other tenants too. */
     private static final long MAX_BOARD_BYTES =
             Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+    DirectoryBoard(Path directory) {
+        this(directory, () -> 0);
+    }
+
+    @Override
+    public long place() {
+        return placeOfLog.getAsLong();
+    }
 
     @Override
     public Map<String, byte[]> read() {

@@ -7,9 +7,13 @@ import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,18 @@ record IdentityFile(Path directory) {
             return identity;
         } catch (NoSuchFileException none) {
             return null;
+        } catch (IOException e) {
+            throw new StoreException("could not read the identity of the log in " + directory, e);
+        }
+    }
+
+    /** See {@link io.fedcat.stores.hold.Board#place}. No tool can give a copy its original's time of change. A new owner alters it too. */
+    long place() {
+        try {
+            return ((FileTime) Files.getAttribute(directory.resolve(NAME), "unix:ctime", LinkOption.NOFOLLOW_LINKS))
+                    .to(TimeUnit.MICROSECONDS);
+        } catch (NoSuchFileException none) {
+            return 0;
         } catch (IOException e) {
             throw new StoreException("could not read the identity of the log in " + directory, e);
         }

@@ -17,6 +17,7 @@ import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.hold.MirroredFloors;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
@@ -62,10 +63,11 @@ final class LocalLog implements LogStore {
         this.segmentBytes = segmentBytes;
         this.identityFile = new IdentityFile(directory);
         this.errors = new LogErrors(tenancy);
-        this.board = new DirectoryBoard(directory.resolve("holds"));
+        this.board = new DirectoryBoard(directory.resolve("holds"), identityFile::place);
         this.holds = new Holds(
                 new MirroredFloors(board, new DirectoryBoard(directory.resolve("floors"))),
                 new DirectoryBoard(directory.resolve("roster")),
+                Optional.of(new DirectoryBoard(directory.resolve("lane-0").resolve("readers"))),
                 tenancy.catalogId());
         this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
@@ -75,7 +77,7 @@ final class LocalLog implements LogStore {
         requireSameLog();
         identityFile.create();
         keepAllIfBlank(schemaId);
-        holds.lowerOutdatedFloors(this::hasLost);
+        holds.floors().lowerOutdatedFloors(this::hasLost);
         LaneVector floor = holds.take(tenancy.table(), schemaId, count);
         noteHold();
         return orFirstPositions(floor);
@@ -94,6 +96,16 @@ final class LocalLog implements LogStore {
         return holds.permitTrimming(areAll);
     }
 
+    @Override
+    public Holds holds() {
+        return holds;
+    }
+
+    @Override
+    public CopyProofs proofs() {
+        return proofs;
+    }
+
     /** A log gets its permit with its first hold. */
     private void noteHold() {
         holds.permitTrimmingIfNew(() -> !identityFile.hasHadAHold());
@@ -109,7 +121,7 @@ final class LocalLog implements LogStore {
     @Override
     public LaneVector floor(int count) {
         requireSameLog();
-        return orFirstPositions(holds.floor(count));
+        return orFirstPositions(holds.floors().floor(count));
     }
 
     @Override
@@ -311,7 +323,7 @@ final class LocalLog implements LogStore {
             for (int lane = 0; lane < unheld.size(); lane++) {
                 freed += lane(lane).trim(unheld.get(lane));
             }
-            holds.removeFloorsReachedBy(firstPositions(limit.size()));
+            holds.floors().removeFloorsReachedBy(firstPositions(limit.size()));
             return freed;
         } catch (IOException e) {
             throw new StoreException("could not trim the log in " + directory, e);
@@ -321,12 +333,12 @@ final class LocalLog implements LogStore {
     @Override
     public void keepAfterRestore(long restoredAt, LaneBounds shown) {
         requireSameLog();
-        holds.keepAfterRestore(tenancy.table(), restoredAt, shown, () -> ends(shown.count()));
+        holds.keepMarks().keepAfterRestore(tenancy.table(), restoredAt, shown, () -> ends(shown.count()));
     }
 
     @Override
     public void keepHoldsFromBefore(long restoredAt) {
-        holds.keepHoldsFromBefore(tenancy.table(), restoredAt);
+        holds.keepMarks().keepHoldsFromBefore(tenancy.table(), restoredAt);
     }
 
     @Override
@@ -351,22 +363,22 @@ final class LocalLog implements LogStore {
 
     @Override
     public void keepUncopied(long version, LaneVector from) {
-        holds.keepUncopied(tenancy.table(), version, from);
+        holds.keepMarks().keepUncopied(tenancy.table(), version, from);
     }
 
     @Override
     public List<String> kept() {
-        return holds.kept(tenancy.table());
+        return holds.keepMarks().kept(tenancy.table());
     }
 
     @Override
     public LaneVector keptFrom(int count, boolean ofRestoresToo) {
-        return holds.keptFrom(tenancy.table(), count, ofRestoresToo);
+        return holds.keepMarks().keptFrom(tenancy.table(), count, ofRestoresToo);
     }
 
     @Override
     public void discardKept(long version) {
-        holds.discardKept(tenancy.table(), version);
+        holds.keepMarks().discardKept(tenancy.table(), version);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.hold.MirroredFloors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -1,7 +1,5 @@
-package io.fedcat.stores.log;
+package io.fedcat.stores.hold;
 
-import io.fedcat.stores.hold.Board;
-import io.fedcat.stores.hold.Holds;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +9,7 @@ import java.util.Map;
  * A board of holds whose floors are on a second board too. A floor tells a joining table of a trim that is under way, and that trim goes
  * on if the holds are lost.
  */
-record MirroredFloors(Board holds, Board mirror) implements Board {
+public record MirroredFloors(Board holds, Board mirror) implements Board {
     @Override
     public Map<String, byte[]> read() {
         Map<String, byte[]> notes = new HashMap<>(holds.read());
@@ -20,8 +18,18 @@ record MirroredFloors(Board holds, Board mirror) implements Board {
     }
 
     @Override
+    public long place() {
+        return holds.place();
+    }
+
+    @Override
+    public boolean isPlaceLasting() {
+        return holds.isPlaceLasting();
+    }
+
+    @Override
     public void post(String name, byte[] note) {
-        if (name.startsWith(Holds.FLOOR)) {
+        if (name.startsWith(Floors.FLOOR)) {
             mirror.post(name, note);
         }
         holds.post(name, note);
@@ -31,7 +39,7 @@ record MirroredFloors(Board holds, Board mirror) implements Board {
     public void remove(Collection<String> names) {
         holds.remove(names);
         List<String> floors =
-                names.stream().filter(name -> name.startsWith(Holds.FLOOR)).toList();
+                names.stream().filter(name -> name.startsWith(Floors.FLOOR)).toList();
         if (!floors.isEmpty()) {
             mirror.remove(floors);
         }

@@ -1,0 +1,107 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.cli.support.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds that would keep a log from being trimmed for ever. */
+class StrandedHoldsIT extends OnALog {
+    private final Path log = dir.resolve(name);
+    private final Path copy = dir.resolve(name + "-copy");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRelocatedTablesCollectorEndsItsHoldAtTheFormerLocation(boolean isDropped) throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        sharer.run("table relocate @ log", copyOfTheLog()).text();
+        sharer.awaitHorizon();
+        if (isDropped) {
+            sharer.run("table drop @").text();
+            run("schema add-column @ later string").text();
+        }
+        awaitHorizon();
+        assertThat(run("collector @ --once --json").text()).contains("held back by " + sharer.table);
+
+        sharer.run("collector @ --once").text();
+        run("collector @ --once").text();
+        assertThat(firstSegmentOf(log)).doesNotExist();
+        assertThat(firstSegmentOf(copy)).exists();
+    }
+
+    @Test
+    void aRelocationToAnotherSpellingEndsNoHold() throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        sharer.run("table relocate @ log", Files.createSymbolicLink(copy, log)).text();
+        sharer.awaitHorizon();
+        sharer.run("collector @ --once").text();
+        run("collector @ --once").text();
+        assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
+    void theCopiedHoldOfATableThatStayedBehindIsNamedAndCanBeEnded() throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        String release = "table trim %s log --release %s --yes".formatted(table, sharer.table);
+        run(release).assertFailed(ExitCode.REFUSED, "found that it may");
+        run("table relocate @ log", copyOfTheLog()).text();
+        awaitHorizon();
+        assertThat(run("collector @ --once --json").text()).contains(release);
+
+        run(release).text();
+        run("collector @ --once").text();
+        assertThat(firstSegmentOf(copy)).doesNotExist();
+        assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
+    void theRecordsBetweenALogsAttachmentsAreNotKeptAsUncopied() {
+        create(log.toString(), "lanes: 1");
+        ingest("log", 0, 10).text();
+        StrandedHoldsIT late = new StrandedHoldsIT();
+        late.create(log.toString(), "lanes: 1, start: [10]");
+        String source = "log";
+        for (int from : List.of(10, 25)) {
+            late.ingest(source, from, from + 10).text();
+            late.run("mover @ --once --to files --every 0s --leave 0s --from " + source)
+                    .text();
+            late.run("table detach @ " + source).text();
+            ingest("log", from + 10, from + 15).text();
+            source = "from" + (from + 15);
+            late.attach(source, log.toString(), from + 15, "").text();
+        }
+        late.awaitHorizon();
+        late.run("collector @ --once").text();
+        assertThat(late.run("backup discard @ --json").out()).doesNotContain("not trimmed");
+    }
+
+    private StrandedHoldsIT shareTenMovedRecords() {
+        create(log.toString(), "lanes: 1");
+        StrandedHoldsIT sharer = new StrandedHoldsIT();
+        sharer.create(log.toString(), "lanes: 1");
+        ingest("log", 0, 10).text();
+        sharer.run("publisher @ --once").text();
+        move().text();
+        return sharer;
+    }
+
+    private Path copyOfTheLog() throws IOException {
+        try (Stream<Path> files = Files.walk(log)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(log.relativize(file)));
+            }
+        }
+        return copy;
+    }
+
+    private static Path firstSegmentOf(Path log) {
+        return log.resolve("lane-0/" + "0".repeat(19) + ".segment");
+    }
+}

@@ -1,0 +1,160 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.Trimming;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.recovery.TableRecovery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whom a collector waits for before it trims a log. */
+class SharedLogHoldsIT extends OnOwnCatalog {
+    private static final TableName AUDIT = new TableName("audit", "orders");
+
+    @Test
+    void holdsThatArePutBackForgetNoTableOfAnotherCatalog() throws IOException {
+        shipments.handOff(8);
+        Path older = Volumes.copy(dir.resolve(LOG), dir.resolve("older"));
+        Retention.Departed source = new Retention.Departed(
+                1, 0, 1, LOG, SourceKind.LOG, dir.resolve(LOG).toString());
+        ((LogStore) shipments.stores().open(CatalogId.random(), AUDIT, source)).join(1, 4);
+        for (String board : List.of("holds", "roster")) {
+            Disk.deleteTree(dir.resolve(LOG).resolve(board));
+            Files.move(older.resolve(board), dir.resolve(LOG).resolve(board));
+        }
+        awaitHorizon();
+
+        assertThat(collect(shipments.stores())).singleElement().asString().contains(AUDIT.toString(), "table trim");
+        assertThat(isTrimmed()).isFalse();
+
+        Trimming.permit(shipments.context("operator"), LOG, holders -> true);
+        collect(shipments.stores());
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    @Test
+    void aTableThatCopiedALogsBoundsStopsNoTrimming() {
+        shipments.handOff(8);
+        Source log = shipments.table().source(LOG);
+        createAudit("/nowhere");
+        long token = shipments
+                .client()
+                .submit(new AcquireClaim(AUDIT, LOG, ClaimKind.WRITE, LaneSet.NONE, "reader", 60_000, true))
+                .join()
+                .orThrow()
+                .claim()
+                .token();
+        List<LaneRange> copied = IntStream.range(0, 4)
+                .mapToObj(lane -> new LaneRange(
+                        lane, 0, log.lanes().end().get(lane), log.lanes().revisionOf(lane)))
+                .toList();
+        shipments.commit(new Publish(AUDIT, LOG, token, 0, copied, log.lanes().identity()));
+        awaitHorizon();
+
+        collectConfined();
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    @Test
+    void aLogThatWasPutBackWholeDoesNotMakeAReaderPassForSuchATable() throws IOException {
+        shipments.handOff(8);
+        Path older = Volumes.copy(dir.resolve(LOG), dir.resolve("older"));
+        shareWithAudit();
+        Disk.deleteTree(dir.resolve(LOG));
+        Files.move(older, dir.resolve(LOG));
+        awaitHorizon();
+
+        collectConfined();
+        assertThat(isTrimmed()).isFalse();
+    }
+
+    @Test
+    void theHoldOfATableThatARestoreLostIsNamedAndEndsWithItsDiscard() throws IOException {
+        shipments.handOff(8);
+        backUp();
+        shareWithAudit();
+        restoreAndCheck();
+        awaitHorizon();
+        backUp();
+
+        assertThat(collect(shipments.stores())).asString().contains("held back by " + AUDIT);
+        assertThat(isTrimmed()).isFalse();
+
+        new TableRecovery(ofAudit()).discard(new TableRecovery.GiveUp(0, Set.of()));
+        collect(shipments.stores());
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    private void createAudit(String location) {
+        shipments.commit(
+                new CreateTable(AUDIT, shipments.creation().columns(), List.of(SourceSpec.log(LOG, location, 4))));
+    }
+
+    private void shareWithAudit() {
+        createAudit(dir.resolve(LOG).toString());
+        try (Publisher publisher = new Publisher(ofAudit(), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
+    }
+
+    private WorkerContext ofAudit() {
+        return WorkerContext.of(shipments.client(), shipments.stores(), AUDIT, "audit");
+    }
+
+    private void collectConfined() {
+        try (Stores confined = new Stores(StoreSettings.NONE.confinedTo(AllowedLocations.of(List.of("test=" + dir))))) {
+            collect(confined);
+        }
+    }
+
+    private List<?> collect(Stores stores) {
+        Steps steps = new Steps();
+        new Collector(
+                        WorkerContext.of(shipments.client(), stores, shipments.name(), "collector")
+                                .withListener(steps),
+                        Duration.ZERO)
+                .drain();
+        return steps.of(Step.WITHHELD);
+    }
+
+    private boolean isTrimmed() {
+        Table table = shipments.table();
+        return !shipments
+                .stores()
+                .log(table, table.source(LOG))
+                .firstPositions(4)
+                .equals(LaneVector.zeros(4));
+    }
+}
