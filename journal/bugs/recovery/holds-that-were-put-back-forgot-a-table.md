@@ -1,6 +1,6 @@
 # Holds that were put back forgot another catalog's table
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/25, recovery/87.
+Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/25, recovery/95.
 
 Found by an independent test of recovery.
 

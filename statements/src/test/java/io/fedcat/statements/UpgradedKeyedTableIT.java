@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.workers.keyed.Rekeying;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Graves and rows from below format level 14 do not say whether a statement left them. */
 class UpgradedKeyedTableIT extends KeyedTables {
@@ -47,6 +53,22 @@ class UpgradedKeyedTableIT extends KeyedTables {
                 .toArray(String[]::new));
         assertThat(rows()).containsExactly("1:shipped", "2:mended", "3:paid");
         assertVerified();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDeletesOutlastATimeWithoutTheirOrder(boolean plain) {
+        create(ORDERED);
+        send(put(1, 5, "a"), delete(1, 6));
+        upgrade();
+        if (plain) {
+            Rekeying.turnOff(context(), false);
+        } else {
+            Rekeying.apply(context(), new UpsertSpec(List.of(), null, 0), Set.of());
+        }
+        Rekeying.apply(context(), ORDERED, Set.of());
+        send(put(1, 5, "a"));
+        assertThat(rows()).isEmpty();
     }
 
     private void upgrade() {

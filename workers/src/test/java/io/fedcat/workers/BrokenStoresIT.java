@@ -56,6 +56,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -420,6 +421,8 @@ class BrokenStoresIT {
         TableName evil = claimTheLogAt(dir.resolve(place));
         awaitHorizon();
         String own = "test=" + dir;
+        // The log then counts as a copy, which may have forgotten a real reader.
+        Files.setLastModifiedTime(dir.resolve(LOG).resolve("identity"), FileTime.fromMillis(0));
 
         assertThat(collectWithin(own)).doesNotContain(LOG);
         assertThat(collectWithin(own, evil + "=" + dir.resolve(LOG))).doesNotContain(LOG);

@@ -2,6 +2,7 @@ package io.fedcat.workers.keyed;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetUpsert;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,9 @@ public final class Rekeying {
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .map(Source::name)
                 .findAny();
+        if (upsert.orderBy().isEmpty() && !accepted.contains(Loss.DELETES)) {
+            nameTheOrderOfGraves(context);
+        }
         Optional<Turn> publishing = log.map(name -> Turn.seize(context, name, ClaimKind.WRITE));
         try (EditTurn turn = EditTurn.await(context, first)) {
             StagedEdit staged = turn.begin();
@@ -89,13 +94,11 @@ public final class Rekeying {
                             GraveFiles.of(context.stores(), keyed).write(turn.token(), graves, catalog.level()),
                             forgotten);
             LaneVector end = log.map(name -> table.source(name).lanes().end()).orElse(LaneVector.EMPTY);
-            turn.commit(
-                            List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),
-                            losers.size(),
-                            "keyed the table")
-                    .ifPresent(refusal -> {
-                        throw new CatalogException(refusal);
-                    });
+            save(
+                    turn,
+                    List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),
+                    losers.size(),
+                    "keyed the table");
             return losers.size();
         } finally {
             publishing.ifPresent(Turn::close);
@@ -109,6 +112,9 @@ public final class Rekeying {
      */
     public static void turnOff(WorkerContext context, boolean forgetsDeletes) {
         TableClient catalog = new TableClient(context);
+        if (!forgetsDeletes) {
+            nameTheOrderOfGraves(context);
+        }
         Table first = catalog.table();
         boolean notes = !forgetsDeletes
                 && first.keyed()
@@ -128,14 +134,44 @@ public final class Rekeying {
                                             context.stores(), with(table, null), turn.token(), catalog.level())
                                     : null,
                             notes ? List.of() : table.edits().ofGraves());
-            turn.commit(
-                            List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),
-                            0,
-                            "made the table plain")
-                    .ifPresent(refusal -> {
-                        throw new CatalogException(refusal);
-                    });
+            save(
+                    turn,
+                    List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),
+                    0,
+                    "made the table plain");
         }
+    }
+
+    /** For a table that is about to lose its order, which alone says what its graves from below format level 14 go by. */
+    private static void nameTheOrderOfGraves(WorkerContext context) {
+        TableClient catalog = new TableClient(context);
+        Predicate<Table> hasUnnamed = table -> table.keyed()
+                && GraveFiles.of(context.stores(), table).inForce().stream()
+                        .anyMatch(file -> GraveFiles.of(context.stores(), table)
+                                .store()
+                                .orderOfGraves(file)
+                                .isEmpty());
+        Table first = catalog.table();
+        if (!catalog.level().has(FormatLevel.LEVEL_14) || !hasUnnamed.test(first)) {
+            return;
+        }
+        try (EditTurn turn = EditTurn.await(context, first)) {
+            StagedEdit staged = turn.begin();
+            GraveFiles files = GraveFiles.of(context.stores(), staged.table());
+            Graves all = files.before(Graves.of(staged.table().schema()), files.inForce());
+            save(
+                    turn,
+                    List.of(staged.killing(DeadSet.NONE)
+                            .withGraves(files.write(turn.token(), all, catalog.level()), files.inForce())),
+                    0,
+                    "rewrote the remembered deletes");
+        }
+    }
+
+    private static void save(EditTurn turn, List<Change> changes, long rows, String what) {
+        turn.commit(changes, rows, what).ifPresent(problem -> {
+            throw new CatalogException(problem);
+        });
     }
 
     /** A table without an order keeps its graves for when it has theirs again. It gives the files of no order, which hold no delete. */
