@@ -8,3 +8,5 @@ Bug D17, which stays open. Found by a run of the tests on a machine with a load 
 
 **What we tried.** We read the test and `ServerMain`. A node halts when any thread of its JVM dies of an exception, and in this test that includes the threads of the fuzzer and of the test's libraries.
 So the halt need not have been the node's fault. That is a guess, and we changed nothing on it. The next halt will print its reason.
+
+On 2027-01-09 the class ran once on a quarter of one core, and passed.

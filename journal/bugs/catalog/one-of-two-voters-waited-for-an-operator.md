@@ -1,6 +1,6 @@
 # One of two voters came back empty, and both waited for an operator
 
-Date: 2027-01-06. Area: catalog. Status: open. Ids: D13.
+Date: 2027-01-06. Area: catalog. Status: open. Ids: D13, nodes/08.
 
 Bug D13. Found by an independent review of the nodes. It has three cases. The first is fixed where a proof can be had, and the others stay.
 
@@ -29,8 +29,8 @@ So two bad disks still stop service, and lose nothing.
 In each case `waiting_for` names the command that ends the wait.
 
 - **The other of the two has restarted too, before anyone led again.** It has no proof. After a reboot it may be an old disk, which looks the same.
-  After a mere kill its witness could carry the proof, in a new format. So a fix may be possible for that half, and none has been tried.
-  It would put a second kind of claim into the witness, and a wrong one would let an empty voter elect an old disk. The wait loses nothing, and two voters tolerate no fault anyway, so we left it.
+  After a mere kill its witness could carry the proof. But so would one that it had left on a former host, beside its old disk, and only the disk that is now empty knew of the move.
+  The empty voter would then elect an old disk. The wait loses nothing, and two voters tolerate no fault anyway, so we left it.
 - **Two of three have rebooted, and the third has lost an entry that was never saved.** Suppose instead that the entry was saved, and that a rebooted voter's disk went back to just before it.
   Every disk, witness and message is then the same. So any rule that resumes in the first story drops a saved commit in the second, silently, though a witness proves that something was lost.
   The second story has two bad disks, and breaks A1, but today it stops and names the loss. We keep that.
@@ -38,3 +38,9 @@ In each case `waiting_for` names the command that ends the wait.
   Let it later return to its former host with its old disk, and meet the voter that was dead and one whose disk went back. That is a majority with only two bad disks, which A1 allows, and none of them knows the new generation.
   The old witness would be believed, and [the cluster could fork](../../decisions/former-hosts.md). Removing the voter and adding it again is safe, because that goes through the log.
   A leader that did so by itself would pass through four voters with one dead, and would leave the voter removed if it failed midway. That stays the operator's decision.
+
+## An attempt to let a serving majority clear it
+
+We let a rebooted voter open as an outsider does: on a leader's confirmed round, once all who answer have recorded its generation. The simulation then had **two leaders in one term**, with only one bad disk.
+The silent voter may be a paused candidate that holds the forgotten vote. No voter that answers knows of that term, so the rebooted one votes in it again. `SilentVoterTest` plays this.
+A sound rule needs the rebooted voter to become another member through the log, which is what removing and adding it does.

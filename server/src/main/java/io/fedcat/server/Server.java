@@ -145,7 +145,7 @@ final class Server {
         Feed feed =
                 new Feed(peers, barrier, readIndex, raft.machine(), changes, queries, callers, node::requireServing);
 
-        if (disk.voters().isEmpty()) {
+        if (disk.voters().isEmpty() && config.backupDir() != null) {
             AutomaticBackups.noteEmptyDisk(Path.of(config.dataDir()));
         }
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
