@@ -1558,6 +1558,19 @@ components:
           description: For a log whose earlier records an earlier release moved or a salvage brought back, the position of each lane at which the count of `skipped` begins. Left out if there is none.
           type: object
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
+        attached_at:
+          description: By log, the position at which each lane was attached. Left out if all began at 0.
+          type: object
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
+        ingested:
+          description: For each row store that was detached from format level 15 on, how many rows had entered the table by it. Left out if there is none.
+          type: object
+          additionalProperties:
+            type: object
+            required: [rows, detached_at]
+            properties:
+              rows: {$ref: "#/components/schemas/Number"}
+              detached_at: {$ref: "#/components/schemas/Number", description: The version that detached it.}
         former_sources:
           description: The logs and row stores that were detached, and that rows of the table may have entered by. Left out if there are none.
           type: array

@@ -315,7 +315,9 @@ public final class Catalog implements CatalogView {
                 found.tally().countedFrom(),
                 found.formerSources(),
                 found.tally().backedUp(),
-                found.tally().correctedAt());
+                found.tally().correctedAt(),
+                found.intake().firstPositions(),
+                found.tally().ingested());
     }
 
     public boolean isQuarantined(TableName name) {

@@ -159,7 +159,11 @@ final class Definitions {
                 draft,
                 switch (source.kind()) {
                     case LOG -> withoutLog(rest, source, table, draft.level());
-                    case ROWS -> rest.withoutRowStore(source.name());
+                    case ROWS ->
+                        (draft.level().has(FormatLevel.LEVEL_15)
+                                        ? rest.with(rest.tally().detaching(source, draft.version()))
+                                        : rest)
+                                .withoutRowStore(source.name());
                     case FILES -> rest;
                 });
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));

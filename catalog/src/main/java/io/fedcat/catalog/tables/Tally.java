@@ -31,22 +31,25 @@ public record Tally(
         TreePMap<String, LaneVector> countedFrom,
         List<BackedUpLanes> backedUp,
         long correctedAt,
-        Authorship authorship) {
+        Authorship authorship,
+        TreePMap<String, RowCounts.Ingested> ingested) {
     private static final List<Authorship> AUTHORSHIPS = List.of(Authorship.values());
 
-    static final Tally NONE =
-            new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of(), 0, Authorship.NONE);
+    static final Tally NONE = new Tally(
+            0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of(), 0, Authorship.NONE, TreePMap.empty());
 
     public Tally plusDeleted(long rows) {
-        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp, correctedAt, authorship);
+        return new Tally(
+                add(deleted, rows), notIngested, skipped, countedFrom, backedUp, correctedAt, authorship, ingested);
     }
 
     public Tally withCorrectionAt(long version) {
-        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, version, authorship);
+        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, version, authorship, ingested);
     }
 
     public Tally after(Edit edit) {
-        return new Tally(deleted, notIngested, skipped, countedFrom, backedUp, correctedAt, authorship.after(edit));
+        return new Tally(
+                deleted, notIngested, skipped, countedFrom, backedUp, correctedAt, authorship.after(edit), ingested);
     }
 
     public Tally plusNotIngested(String rowStore, LongStream positions) {
@@ -57,12 +60,35 @@ public record Tally(
                 countedFrom,
                 backedUp,
                 correctedAt,
-                authorship);
+                authorship,
+                ingested);
+    }
+
+    /** Keeps what {@link #without} would forget of a row store. */
+    public Tally detaching(Source rowStore, long version) {
+        long positions = LongStream.of(rowStore.lanes().end().toArray()).reduce(0, Tally::add);
+        long rows = Math.max(0, positions - notIngested.getOrDefault(rowStore.name(), 0L));
+        return new Tally(
+                deleted,
+                notIngested,
+                skipped,
+                countedFrom,
+                backedUp,
+                correctedAt,
+                authorship,
+                ingested.plus(rowStore.name(), new RowCounts.Ingested(rows, version)));
     }
 
     public Tally plusSkipped(String log, LongStream positions) {
         return new Tally(
-                deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp, correctedAt, authorship);
+                deleted,
+                notIngested,
+                plus(skipped, log, positions),
+                countedFrom,
+                backedUp,
+                correctedAt,
+                authorship,
+                ingested);
     }
 
     /** Gives up the count of a log's earlier positions, so that the later ones can still be accounted for. */
@@ -74,7 +100,8 @@ public record Tally(
                 countedFrom.plus(log, from),
                 backedUp,
                 correctedAt,
-                authorship);
+                authorship,
+                ingested);
     }
 
     /** @param table as the backup has it */
@@ -90,7 +117,7 @@ public record Tally(
         List<BackedUpLanes> all = Stream.concat(
                         backedUp.stream(), Stream.of(new BackedUpLanes(restoredAt, ends, revisions)))
                 .toList();
-        return new Tally(deleted, notIngested, skipped, countedFrom, all, correctedAt, authorship);
+        return new Tally(deleted, notIngested, skipped, countedFrom, all, correctedAt, authorship, ingested);
     }
 
     /** For a backup of an earlier release, which stopped counting a log for good. */
@@ -123,7 +150,8 @@ public record Tally(
                 countedFrom.minus(source),
                 backedUp.stream().map(lanes -> lanes.without(source)).toList(),
                 correctedAt,
-                authorship);
+                authorship,
+                ingested);
     }
 
     /** For a table from a backup that has no counts. They are as high as they can have been, so that no sound table fails. */
@@ -162,6 +190,11 @@ public record Tally(
         if (out.level().has(FormatLevel.LEVEL_14)) {
             out.number(AUTHORSHIPS.indexOf(authorship));
         }
+        if (out.level().has(FormatLevel.LEVEL_15)) {
+            out.number(ingested.size());
+            ingested.forEach(
+                    (rowStore, count) -> out.text(rowStore).number(count.rows()).number(count.detachedAt()));
+        }
     }
 
     private static void writeVectors(ByteWriter out, Map<String, LaneVector> bySource) {
@@ -196,7 +229,16 @@ public record Tally(
                 countedFrom,
                 backedUp,
                 in.level().has(FormatLevel.LEVEL_12) ? in.number() : 0,
-                in.level().has(FormatLevel.LEVEL_14) ? in.oneOf(AUTHORSHIPS) : Authorship.NONE);
+                in.level().has(FormatLevel.LEVEL_14) ? in.oneOf(AUTHORSHIPS) : Authorship.NONE,
+                readIngested(in));
+    }
+
+    private static TreePMap<String, RowCounts.Ingested> readIngested(ByteReader in) {
+        TreePMap<String, RowCounts.Ingested> byRowStore = TreePMap.empty();
+        for (long left = in.level().has(FormatLevel.LEVEL_15) ? in.number() : 0; left > 0; left--) {
+            byRowStore = byRowStore.plus(in.text(), new RowCounts.Ingested(in.number(), in.number()));
+        }
+        return byRowStore;
     }
 
     private static boolean startsAboveZero(Source log) {

@@ -55,7 +55,8 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
     boolean noDeletions;
 
     // It spares a false alarm for the positions below a log's first start; there is no figure to measure. It is off
-    // because it also hides the loss of a lane's first rows. Turn it on if the log was attached with a start. See
+    // because it also hides the loss of a lane's first rows. Turn it on if the log was attached with a start, and the
+    // nodes are too old to say where. See
     // journal/decisions/verifying-a-cut.md.
     @Option(
             names = "--from-first-row",

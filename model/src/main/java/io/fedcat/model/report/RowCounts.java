@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param formerSources the logs and row stores that were detached, and that rows of the table may have entered by
  * @param backedUp one for each restore that the table has come through, the oldest first. An earlier release kept none.
  * @param correctedAt the version of the table's last correction from format level 12 on, or 0
+ * @param attachedAt by log, where each of its lanes was attached. One that began at 0 has no entry.
+ * @param ingested for each row store that was detached from format level 15 on
  */
 public record RowCounts(
         long tableId,
@@ -29,7 +31,9 @@ public record RowCounts(
         @Omittable Map<String, LaneVector> countedFrom,
         @Omittable List<FormerSource> formerSources,
         @Omittable List<BackedUpLanes> backedUp,
-        @Omittable long correctedAt) {
+        @Omittable long correctedAt,
+        @Omittable Map<String, LaneVector> attachedAt,
+        @Omittable Map<String, Ingested> ingested) {
     /** In place of a count that nobody knows. After a hand-off that gives it, the log is counted anew from its lanes' starts. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 
@@ -39,7 +43,12 @@ public record RowCounts(
         countedFrom = Map.copyOf(countedFrom);
         formerSources = List.copyOf(formerSources);
         backedUp = List.copyOf(backedUp);
+        attachedAt = Map.copyOf(attachedAt);
+        ingested = Map.copyOf(ingested);
     }
+
+    /** How many rows had entered the table by a row store when a version detached it. */
+    public record Ingested(long rows, long detachedAt) {}
 
     /** The first position of a lane of a log that {@code skipped} covers. */
     public long firstCounted(String log, int lane) {

@@ -5,6 +5,7 @@ import io.fedcat.engines.verify.Finding.Kind;
 import io.fedcat.engines.verify.Runs.Run;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Counts which origins a scan has met, and keeps its findings. It is safe for any number of threads. */
 final class Census {
@@ -37,6 +39,9 @@ final class Census {
     /** By source, how many dead origins no store has a row for. */
     private final Map<String, Long> deadAndGone = new HashMap<>();
 
+    /** By log, how many of its skipped positions have been passed over. */
+    private final Map<String, Long> unpublished = new HashMap<>();
+
     private final Map<String, Long> rows = new LinkedHashMap<>();
     private final Map<Kind, List<Finding>> listed = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> affected = new EnumMap<>(Kind.class);
@@ -54,6 +59,45 @@ final class Census {
                     repeated.to() - repeated.from(),
                     "%s appear again in %s".formatted(lane.describe(repeated), where));
         }
+    }
+
+    /** Call it after the scan, and before any dead origin. A log that returns under a new name has some below its start. */
+    synchronized void passOverUnpublished(RowCounts counts) {
+        for (Source log : table.sources()) {
+            for (int lane = 0;
+                    log.kind() == SourceKind.LOG
+                            && !hadNamesake(log, counts)
+                            && lane < log.lanes().count();
+                    lane++) {
+                long first = attachedAt(log, lane, counts);
+                Runs met = runsOf(new Lane(log.name(), lane));
+                // A truncated lane may have returned below what it had given before. Its holes are left to the counts.
+                if (first > 0 && met.holesBelow(first).equals(List.of(new Run(0, first)))) {
+                    met.add(new Run(0, first));
+                    unpublished.merge(
+                            log.name(), Math.max(0, first - counts.firstCounted(log.name(), lane)), Long::sum);
+                }
+            }
+        }
+    }
+
+    /** A log that has returned counts as attached where it first was, though its new name begins where the last one ended. */
+    private static long attachedAt(Source source, int lane, RowCounts counts) {
+        Stream<LaneVector> returned = counts.formerSources().stream()
+                .filter(former -> former.identity() != null
+                        && former.identity().equals(source.lanes().identity())
+                        && !former.name().equals(source.name()))
+                .map(RowCounts.FormerSource::takenBelow);
+        return Stream.concat(Stream.ofNullable(counts.attachedAt().get(source.name())), returned)
+                .filter(first -> lane < first.size())
+                .mapToLong(first ->
+                        Math.min(first.get(lane), source.lanes().start().get(lane)))
+                .max()
+                .orElse(0);
+    }
+
+    private static boolean hadNamesake(Source source, RowCounts counts) {
+        return counts.formerSources().stream().anyMatch(former -> former.name().equals(source.name()));
     }
 
     /** Call it after the scan. A dead row may be in a store still, or have been dropped. */
@@ -107,6 +151,7 @@ final class Census {
                         RowCounts.FormerSource::name, former -> former, (first, later) -> first, TreeMap::new))
                 .values()
                 .forEach(former -> absent.putAll(absentFrom(former, counts)));
+        new TreeMap<>(counts.ingested()).forEach((rowStore, ingested) -> absent.putAll(absentFrom(rowStore, ingested)));
         Kind kind = sum(absent) > counts.deleted() ? Kind.GAP : Kind.DELETED;
         absent.forEach((detail, count) -> report(kind, count, detail));
     }
@@ -121,7 +166,7 @@ final class Census {
             List<Run> rowless = runsOf(lane).holesBelow(source.lanes().end().get(number)).stream()
                     .filter(hole -> hole.from() > 0 || lanesBegin == Verifier.LanesBegin.AT_ZERO)
                     .toList();
-            Holes holes = Holes.explain(stores, table, source, number, rowless);
+            Holes holes = Holes.explain(stores, table, source, number, rowless, attachedAt(source, number, counts));
             holes.absent().forEach(hole -> absent.put(lane.describe(hole) + " have no row", hole.to() - hole.from()));
             long counted = counts.firstCounted(source.name(), number);
             for (Run hole : holes.unknown()) {
@@ -137,7 +182,8 @@ final class Census {
                     - positionsFrom(counted, holes.absent());
         }
         // The log cannot say what it has trimmed, but the hand-offs have counted the positions without a record.
-        long skipped = counts.skipped().getOrDefault(source.name(), 0L);
+        long skipped = Math.max(
+                0, counts.skipped().getOrDefault(source.name(), 0L) - unpublished.getOrDefault(source.name(), 0L));
         long lost = Math.min(trimmed, Math.max(0, unexplained) - skipped);
         // They have also counted bad records and deletes. Those are dead, and so explain no hole, but look like dropped
         // rows.
@@ -160,10 +206,7 @@ final class Census {
         }
         // Rows that are handed into a row store keep the origins that they had, so its positions have none.
         long notIngested = counts.notIngested().getOrDefault(source.name(), 0L);
-        if (source.kind() == SourceKind.ROWS
-                && !absent.isEmpty()
-                && counts.formerSources().stream()
-                        .anyMatch(former -> former.name().equals(source.name()))) {
+        if (source.kind() == SourceKind.ROWS && !absent.isEmpty() && hadNamesake(source, counts)) {
             report(
                     Kind.UNCERTAIN,
                     sum(absent),
@@ -195,10 +238,22 @@ final class Census {
                     runsOf(new Lane(log.name(), lane))
                             .holesBelow(log.takenBelow().get(lane)));
         }
+        return absentFromDetached(log.name(), lost);
+    }
+
+    private Map<String, Long> absentFrom(String rowStore, RowCounts.Ingested ingested) {
+        long met = seen.entrySet().stream()
+                .filter(lane -> lane.getKey().source().equals(rowStore))
+                .mapToLong(lane -> positionsFrom(0, lane.getValue().all()))
+                .sum();
+        return absentFromDetached(rowStore, table.changedAt() < ingested.detachedAt() ? 0 : ingested.rows() - met);
+    }
+
+    private static Map<String, Long> absentFromDetached(String source, long lost) {
         return lost <= 0
                 ? Map.of()
                 : Map.of(
-                        "%d of the rows that came from the detached '%s' are in no source".formatted(lost, log.name()),
+                        "%d of the rows that came from the detached '%s' are in no source".formatted(lost, source),
                         lost);
     }
 

@@ -27,15 +27,16 @@ record Holes(List<Run> absent, List<Run> unknown) {
     /** Holes that are nearer than this are read in one go, since each read costs several round trips. */
     private static final long NEAR = 10_000;
 
-    /** @param holes in order */
-    static Holes explain(Stores stores, Table table, Source source, int lane, List<Run> holes) {
-        if (holes.isEmpty()
-                || source.kind() != SourceKind.LOG
-                || !stores.log(table, source).skipsPositions()) {
+    /**
+     * @param holes in order
+     * @param attachedAt below which the positions are those of an earlier log with the same name, or were never published
+     */
+    static Holes explain(Stores stores, Table table, Source source, int lane, List<Run> holes, long attachedAt) {
+        if (holes.isEmpty() || source.kind() != SourceKind.LOG) {
             return new Holes(holes, List.of());
         }
         LogStore log = stores.log(table, source);
-        long whole = log.wholeFrom(lane);
+        long whole = Math.max(attachedAt, log.skipsPositions() ? log.wholeFrom(lane) : 0);
         List<Run> unknown = new ArrayList<>();
         List<Run> kept = new ArrayList<>();
         for (Run hole : holes) {
@@ -45,6 +46,9 @@ record Holes(List<Run> absent, List<Run> unknown) {
             if (hole.to() > whole) {
                 kept.add(new Run(Math.max(hole.from(), whole), hole.to()));
             }
+        }
+        if (!log.skipsPositions()) {
+            return new Holes(kept, unknown);
         }
         Runs absent = new Runs();
         Projection noColumns = Projection.of(table, source, List.of());

@@ -92,6 +92,7 @@ public final class Verifier {
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
         table.editStore().ifPresent(verifier::checkBadRecords);
+        verifier.census.passOverUnpublished(counts);
         verifier.dead.forEach(verifier.census::sawDead);
         return verifier.census.conclude(stores, counts, salvaged);
     }
@@ -116,7 +117,16 @@ public final class Verifier {
                 table,
                 lanesBegin,
                 new RowCounts(
-                        table.id(), all, hasLog ? positions : Map.of(), skipped, Map.of(), List.of(), List.of(), 0));
+                        table.id(),
+                        all,
+                        hasLog ? positions : Map.of(),
+                        skipped,
+                        Map.of(),
+                        List.of(),
+                        List.of(),
+                        0,
+                        Map.of(),
+                        Map.of()));
     }
 
     /** For a table whose lanes began at 0, as they do unless told otherwise. */
