@@ -8,10 +8,13 @@ import static org.awaitility.Awaitility.await;
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -194,6 +197,17 @@ class AttachedTableIT extends OnOneNode {
         attach("--replace --accept-other-rows --map item=item").text();
 
         run("schema add-field port.calls item.size int").assertFailed(ExitCode.REFUSED, "give its type");
+        var calls = client.cut(TableName.parse("port.calls")).join().table();
+        for (String type : List.of("int", "string", "list<long>")) {
+            SchemaEdit widen =
+                    new SchemaEdit.Widen("item", ColumnType.parse("struct<sku: string, Size: %s>".formatted(type)));
+            assertThatThrownBy(() -> client.submit(Commit.of(
+                                    "test",
+                                    new Alter(calls.name(), calls.schema().id(), List.of(widen))))
+                            .join()
+                            .orThrow())
+                    .hasMessageContainingAll("item.size", "give its type");
+        }
         run("schema add-field port.calls item.size long").text();
 
         assertThat(run("sql --csv", "SELECT item.sku, item.size FROM port.calls WHERE id = 3")

@@ -90,6 +90,9 @@ final class Alters {
                 mappings.forEach(
                         (source, mapping) -> mapping.widenFloat(column, before.attachedAt(table.source(source))));
             } else if (column.type().kind() == ColumnType.Kind.NESTED) {
+                if (draft.level().has(FormatLevel.LEVEL_15)) {
+                    UnreadFields.requireSuited(table, column, widen.type());
+                }
                 mappings.values().forEach(mapping -> mapping.expose(column));
             }
             return "widen %s to %.200s".formatted(column.name(), widen.type());

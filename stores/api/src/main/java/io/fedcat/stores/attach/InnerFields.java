@@ -2,6 +2,7 @@ package io.fedcat.stores.attach;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.UnreadField;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
@@ -103,7 +104,10 @@ final class InnerFields {
             own.children().stream()
                     .filter(wanted -> wanted.name().equalsIgnoreCase(name))
                     .findAny()
-                    .ifPresentOrElse(wanted -> match(child, wanted.type(), path + "." + name), () -> noteAllIn(child));
+                    .ifPresentOrElse(wanted -> match(child, wanted.type(), path + "." + name), () -> {
+                        noteAllIn(child);
+                        noteTypes(child, path + "." + name, theirs);
+                    });
         });
         // A reader must know of all namesakes in order to refuse a field that is added for one of them.
         theirs.children().stream()
@@ -152,6 +156,26 @@ final class InnerFields {
         }
         left.forEach(field -> byName.putIfAbsent(field.name(), field));
         return byName;
+    }
+
+    /** See {@link UnreadField}. No field of a table has a dot in its name. */
+    private void noteTypes(ExistingField unread, String path, ExistingField parent) {
+        if (unread.name().contains(".")) {
+            return;
+        }
+        boolean hasNamesake = parent.children().stream()
+                        .filter(other -> other.name().equalsIgnoreCase(unread.name()))
+                        .count()
+                > 1;
+        String type = UnreadField.textOf(hasNamesake || unread.misfit() != null ? null : unread.type());
+        notes.put(
+                new UnreadField(
+                                Integer.toString(top.id()),
+                                List.of(path.substring(1).split("\\.", -1)),
+                                type)
+                        .key(),
+                ManifestListPointer.NO_FIELD);
+        unread.children().forEach(child -> noteTypes(child, path + "." + child.name(), unread));
     }
 
     /** The table may gain such a field at any time. */
