@@ -38,6 +38,14 @@ class EvolvedTest(unittest.TestCase):
         found = pl.scan_iceberg(self.rig.front.load_table(table)).filter(pl.col("route").struct.field("berth").is_null()).collect()
         self.assertEqual((sorted(found["id"]), found["fee"].sum()), (earlier, 37.5))
 
+    def test_each_change_of_schema_has_its_own_copies_of_cached_files(self) -> None:
+        table = self.rig.create("twice", {"id": "long"})
+        self.rig.ingest(table, [{"id": 1}])
+        self.assertEqual(self.ids(table, "true"), [1])
+        for column in ("fee", "n"):
+            self.rig.alter(table, {"op": "add", "column": column, "type": "long"})
+            self.assertEqual(self.ids(table, f"{column} != 5"), [])
+
     def test_pyiceberg_alone_is_refused_a_negative_zero(self) -> None:
         table = self.rig.create("zeros", {"id": "long", "delta": "double"})
         strict = load_catalog("strict", type="rest", uri=self.rig.url)

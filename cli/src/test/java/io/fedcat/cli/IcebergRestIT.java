@@ -283,6 +283,42 @@ class IcebergRestIT {
     }
 
     @Test
+    void deletedRecordsThatDoNotFitFailNoQuery() throws IOException, SQLException {
+        create("mended.calls", "");
+        ingest("mended.calls", 1);
+        for (String field : List.of("weight", "length")) {
+            run("schema add-column mended.calls %s string".formatted(field)).text();
+        }
+        // The first of them make the rest of their lanes stay out of the cache.
+        new Ingester(WorkerContext.of(client, STORES, TableName.parse("mended.calls"), "test"), "log")
+                .write(IntStream.rangeClosed(2, 60)
+                        .mapToObj(id -> Map.of("id", id, id < 50 ? "weight" : "length", "n/a"))
+                        .toList());
+        for (String field : List.of("weight", "length")) {
+            run("schema drop-column mended.calls", field).text();
+            run("schema add-column mended.calls new_%s double".formatted(field)).text();
+            run("schema remap-column mended.calls new_%1$s log %1$s".formatted(field))
+                    .text();
+        }
+        assertThat(load("mended.calls").properties()).containsKey("fedcat.misfit");
+
+        run("sql", "DELETE FROM mended.calls WHERE id >= 50").text();
+        String files = files(load("mended.calls").newScan()).stream()
+                .map(file -> "'" + file + "'")
+                .collect(joining(", "));
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = duckdb.createStatement()) {
+            assertThat(sql.executeQuery("SELECT count(new_length) FROM read_parquet([%s])".formatted(files))
+                            .next())
+                    .isTrue();
+        }
+
+        run("sql", "DELETE FROM mended.calls WHERE id > 1").text();
+        assertThat(load("mended.calls").properties()).doesNotContainKey("fedcat.misfit");
+        assertThat(rows("mended.calls")).hasSize(1);
+    }
+
+    @Test
     void aRecordOfWhichNoColumnFitsFailsOnlyTheQueriesThatNeedAColumn() throws IOException {
         create("worse.calls", "");
         ingest("worse.calls", 1);

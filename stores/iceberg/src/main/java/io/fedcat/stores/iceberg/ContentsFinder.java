@@ -51,6 +51,7 @@ final class ContentsFinder {
     private final LiveMisreads live = new LiveMisreads();
     private final MisreadValueFinder convertedValues = new MisreadValueFinder();
     private final Map<String, Optional<ConvertedCopy>> outdated = new HashMap<>();
+    private long outdatedUnderSchema;
     private final Copies cachedCopies = new Copies(1, Duration.ofSeconds(1));
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
@@ -144,6 +145,10 @@ final class ContentsFinder {
         List<CachedFile> earlier = files.stream()
                 .filter(file -> store.cache().versionOf(file.name()) < schemaId)
                 .toList();
+        if (outdatedUnderSchema != schemaId) {
+            outdated.clear();
+            outdatedUnderSchema = schemaId;
+        }
         outdated.keySet().retainAll(earlier.stream().map(CachedFile::path).collect(Collectors.toSet()));
         if (earlier.isEmpty() || earlier.stream().mapToLong(CachedFile::bytes).sum() >= mostCopiedBytesOf(table)) {
             return Map.of();

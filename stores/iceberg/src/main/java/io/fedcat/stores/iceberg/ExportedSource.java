@@ -142,7 +142,10 @@ final class ExportedSource {
                 .toList();
 
         List<FileField> required = isSmall && forPython ? all : List.of();
-        allIds.keySet().retainAll(fields.stream().map(FileField::id).collect(Collectors.toSet()));
+        if (!hasMisleadingIds) {
+            // Otherwise the owner's statistics must be hidden under the ids of absent columns too.
+            allIds.keySet().retainAll(fields.stream().map(FileField::id).collect(Collectors.toSet()));
+        }
         Serving wanted = new Serving(fields, newIds, allIds, hasMisleadingIds, isSmall, forPython);
         if (!serving.equals(wanted) || !present.equals(required)) {
             serving = wanted;

@@ -43,7 +43,8 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         Set<Integer> unreadable = new HashSet<>();
         List<MisfitException> misfits = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
-            Projection one = Projection.of(table, source, List.of(columns.get(i)));
+            Projection one =
+                    stores.deadRows().pastDeadMisfits(table, Projection.of(table, source, List.of(columns.get(i))));
             try {
                 readAll(lanes, ranges, one);
                 fitting.add(columns.get(i));
@@ -54,10 +55,10 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         }
         if (misfits.isEmpty()) {
             // This names a row whose values are too long only together.
-            readAll(lanes, ranges, Projection.all(table, source));
+            readAll(lanes, ranges, stores.deadRows().pastDeadMisfits(table, Projection.all(table, source)));
             throw new StoreException("expected a row that does not fit the schema in %s; found none".formatted(ranges));
         }
-        Projection readable = Projection.of(table, source, fitting);
+        Projection readable = stores.deadRows().pastDeadMisfits(table, Projection.of(table, source, fitting));
         int[] places = columns.stream().mapToInt(fitting::indexOf).toArray();
         String location = store.icebergCache().newFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet");
         try (Draft draft = new Draft(store.io(), fields, location, unreadable)) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -143,6 +144,7 @@ record ServedManifest(
     ManifestCopy listing(Map<UUID, Stored> stored) {
         StringBuilder content = new StringBuilder(listing.manifest().path()).append(fields);
         copies.values().forEach(copy -> content.append(stored.get(copy.digest())));
+        unbounded.values().forEach(ids -> content.append(new TreeSet<>(ids)));
         return new ManifestCopy(
                 listing.manifest().path(),
                 Copy.digestOf(content.toString()),

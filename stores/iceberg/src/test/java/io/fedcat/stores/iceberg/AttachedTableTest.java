@@ -14,6 +14,7 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -324,6 +325,24 @@ class AttachedTableTest {
         assertThatThrownBy(() -> new ExportedSource((IcebergStore) store(attached), false)
                         .export(attached.source().files(), attached.all(), FileField.of(events().all())))
                 .hasMessageContaining("one field id in all file stores");
+    }
+
+    @Test
+    void anAbsentColumnGetsNoStatisticsOfAnUnreadField() throws Exception {
+        Table table = tableOver(doubles("unnest([1, 1.5])", footer -> {}));
+        Source history = table.source("history");
+        Field absent = new Field(1, String.valueOf(Source.LAST_OWNER_FIELD + 1), 1, true);
+        TableMetadata exported = new SnapshotExporter(stores)
+                .export(table.with(new Source(
+                        "history", SourceKind.FILES, history.location(), 0, List.of(absent), history.files())));
+
+        try (CloseableIterable<FileScanTask> planned = new BaseTable(
+                        new StaticTableOperations(exported, new LocalFileIO()), "exported")
+                .newScan()
+                .filter(Expressions.isNull("delta"))
+                .planFiles()) {
+            assertThat(planned).hasSize(1);
+        }
     }
 
     private SnapshotExporter ofLargeTables() {
