@@ -8,7 +8,7 @@ Found by an independent test of outside formats.
 
 **Cause.** Iceberg's Java library reads such a value as bytes that begin with a length.
 
-**Fix.** It is given a copy of the manifest that has them so. That library also writes the length, against its own Avro schema. Such a manifest is no valid Avro, and is still refused.
+**Fix.** It is given a copy of the manifest that has them so. That library also writes the length, against its own Avro schema. Such a manifest is no valid Avro, and [was mended later](a-partition-of-fixed-bytes-from-java-was-refused.md).
 
 **Test.** `AttachedFieldsTest.aTableMayBePartitionedByBytesOfAFixedLength`.
 

@@ -12,4 +12,4 @@ Found by an earlier check of the promises.
 
 **Test.** `AttachedFieldsTest.aDecimalInSplitBytesIsRead`.
 
-**Cost.** Such files are read through Java. A query that also needs nanoseconds from one still fails, and says why.
+**Cost.** Such files are read through Java. [Nanoseconds in them](nanoseconds-beside-split-bytes-failed.md) were mended later.

@@ -57,8 +57,7 @@ final class BatchVectors {
         String name = Sql.name(column.name());
         return switch (column.type().kind()) {
             case BINARY -> "from_base64(" + name + ")";
-            case TIMESTAMP -> "make_timestamp(" + name + ")";
-            case TIMESTAMPTZ -> "make_timestamptz(" + name + ")";
+            case TIMESTAMP, TIMESTAMPTZ -> DuckDbText.fromMicros(name, column.type());
             case NESTED -> DuckDbText.fromText(name, column.type());
             default -> name;
         };

@@ -57,6 +57,18 @@ public final class DuckDbText {
         return "CAST(to_json(CAST(%s AS %s)) AS varchar)".formatted(expression, ofStrings(type));
     }
 
+    /** SQL for a timestamp's microseconds. DuckDB takes the extremes for infinity, of which {@code epoch_us} is null. */
+    public static String toMicros(String timestamp) {
+        return "CASE WHEN %1$s = 'infinity' THEN %2$s WHEN %1$s = '-infinity' THEN -%2$s ELSE epoch_us(%1$s) END"
+                .formatted(timestamp, Long.MAX_VALUE);
+    }
+
+    /** The opposite of {@link #toMicros}. */
+    public static String fromMicros(String micros, ColumnType timestamp) {
+        return "CASE %1$s WHEN %2$s THEN %3$s 'infinity' WHEN -%2$s THEN %3$s '-infinity' ELSE make_%3$s(%1$s) END"
+                .formatted(micros, Long.MAX_VALUE, timestamp);
+    }
+
     public static Object value(String text, ColumnType type) {
         return NestedValues.fit(
                 text,

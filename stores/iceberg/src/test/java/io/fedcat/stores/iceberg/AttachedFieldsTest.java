@@ -14,6 +14,8 @@ import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.contract.Fixture;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,9 +30,11 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -206,18 +210,54 @@ class AttachedFieldsTest {
         assertThat(attach()).containsExactly("null", "{a={times=[2020-01-01T00:00:00.000001, null]}, b=null}");
     }
 
+    @Test
+    void theGreatestTimestampIsNotNull() throws Exception {
+        create(Types.TimestampType.withoutZone(), "timestamp");
+        append("'infinity'::timestamp", " ");
+
+        assertThat(attach()).containsExactly("+294247-01-10T04:00:54.775807");
+    }
+
+    @Test
+    void aMapThatRepeatsAKeyFailsNoOtherFile() throws Exception {
+        create(Types.MapType.ofOptional(3, 4, Types.StringType.get(), Types.IntegerType.get()), "map<string, int>");
+        DataFile file = theirs.file(
+                "a.parquet",
+                "",
+                "1::bigint id, MAP {'first': 1, 'other': 2} AS route",
+                ", COMPRESSION uncompressed, FIELD_IDS {%s}".formatted(IDS.formatted("key: 3, value: 4")));
+        theirs.table().newAppend().appendFile(file).commit();
+        Path path = directory.resolve("data/a.parquet");
+        String sound = Files.readString(path, StandardCharsets.ISO_8859_1);
+        Files.writeString(path, sound.replace("other", "first"), StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(this::attach).hasMessageContaining("a.parquet");
+
+        Files.writeString(path, sound, StandardCharsets.ISO_8859_1);
+
+        assertThat(attach()).containsExactly("{first=1, other=2}");
+    }
+
     /** DuckDB splits only the bytes of floats, so these are written as doubles. */
     @Test
     void aDecimalInSplitBytesIsRead() throws Exception {
         create(Types.DecimalType.of(18, 2), "decimal(18,2)");
+        theirs.table()
+                .updateSchema()
+                .addColumn("seen", Types.TimestampType.withoutZone())
+                .addColumn(
+                        "stop",
+                        Types.StructType.of(optional(5, "left", Types.TimestampType.withoutZone()), text(6, "port")))
+                .commit();
+        String nanos = "'2020-01-01 00:00:00.000001999'::timestamp_ns";
         String doubles = LongStream.of(150, 7)
                 .mapToObj(cents -> "'%s'::double".formatted(Double.longBitsToDouble(Long.reverseBytes(cents))))
                 .collect(Collectors.joining(", "));
         DataFile file = theirs.file(
                 "a.parquet",
                 "",
-                "1::bigint id, unnest([%s]) route".formatted(doubles),
-                ", PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {id: 1, route: 2}");
+                "1::bigint id, unnest([%s]) route, %2$s seen, {'left': %2$s, port: 'p'} AS stop"
+                        .formatted(doubles, nanos),
+                ", PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {id: 1, route: 2, seen: 3, stop: {__duckdb_field_id: 4, 'left': 5, port: 6}}");
         Path path = directory.resolve("data/a.parquet");
         AttachedTableTest.editFooter(path, footer -> {
             var bytes = org.apache.parquet.format.Type.FIXED_LEN_BYTE_ARRAY;
@@ -248,6 +288,14 @@ class AttachedFieldsTest {
                 .commit();
 
         assertThat(attach()).containsExactly("0.07", "1.50");
+
+        own = own.add(3, "seen", "timestamp").add(4, "stop", "struct<left: timestamp>");
+        attach();
+        FileStore files = stores.files(own.table(), own.source());
+        assertThat(files.list(own.source().files(), own.all(), own.all())
+                        .flatMap(data -> files.batches(data, own.all()).rows().toList().stream())
+                        .map(row -> row.get(2) + " " + row.get(3)))
+                .containsOnly("2020-01-01T00:00:00.000001 {left=2020-01-01T00:00:00.000001}");
     }
 
     @Test
@@ -330,6 +378,29 @@ class AttachedFieldsTest {
         }
 
         assertThat(attach()).hasSize(1);
+    }
+
+    @Test
+    void soMayOneThatIcebergsJavaLibraryWrote() throws Exception {
+        create(Types.FixedType.ofLength(2), "binary");
+        theirs.table().updateSpec().addField("route").commit();
+        AppendFiles append = theirs.table().newFastAppend();
+        for (String route : List.of("ar", "br")) {
+            PartitionData partition = new PartitionData(theirs.table().spec().partitionType());
+            partition.set(0, ByteBuffer.wrap(route.getBytes(StandardCharsets.UTF_8)));
+            DataFile file = theirs.file(
+                    route + ".parquet",
+                    "",
+                    "1::bigint id, '%s'::blob route".formatted(route),
+                    ", FIELD_IDS {id: 1, route: 2}");
+            append.appendFile(DataFiles.builder(theirs.table().spec())
+                    .copy(file)
+                    .withPartition(partition)
+                    .build());
+        }
+        append.commit();
+
+        assertThat(attach()).hasSize(2);
     }
 
     private static Types.NestedField text(int id, String name) {

@@ -43,19 +43,28 @@ final class AvroFile {
         return header;
     }
 
-    /** Takes from the budget what a reader would. It leaves the blocks' checksums and markers to that reader. */
-    void measure(boolean keepsArrays) throws IOException {
+    /**
+     * Takes from the budget what a reader would. It leaves the blocks' checksums and markers to that reader.
+     *
+     * @param fixedHasLength see {@link FixedAsBytes#haveLengthsIn}
+     * @return whether each block ends with its last record
+     */
+    boolean measure(boolean keepsArrays, boolean fixedHasLength) throws IOException {
         Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
                 .setValidateDefaults(false)
                 .parse(header.getOrDefault(DataFileConstants.SCHEMA, ""));
-        AvroRecords records = new AvroRecords(schema, budget, keepsArrays);
+        AvroRecords records = new AvroRecords(schema, budget, keepsArrays, fixedHasLength);
+        boolean isExact = true;
         while (in.hasRemaining()) {
             long count = numberIn(in);
             byte[] block = expand(bytesIn(in));
-            records.measure(ByteBuffer.wrap(block), count);
+            ByteBuffer rest = ByteBuffer.wrap(block);
+            records.measure(rest, count);
+            isExact &= !rest.hasRemaining();
             budget.giveBack(2L * block.length);
             skip(in, DataFileConstants.SYNC_SIZE);
         }
+        return isExact;
     }
 
     private String text() throws IOException {

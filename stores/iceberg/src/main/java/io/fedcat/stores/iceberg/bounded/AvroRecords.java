@@ -23,11 +23,13 @@ final class AvroRecords {
     private final Schema schema;
     private final HeapBudget budget;
     private final boolean keepsArrays;
+    private final boolean fixedHasLength;
 
     /** What the present record has taken, and a reader will drop before the next. */
     private long passing;
 
-    AvroRecords(Schema schema, HeapBudget budget, boolean keepsArrays) throws IOException {
+    AvroRecords(Schema schema, HeapBudget budget, boolean keepsArrays, boolean fixedHasLength) throws IOException {
+        this.fixedHasLength = fixedHasLength;
         this.schema = schema;
         this.budget = budget;
         this.keepsArrays = keepsArrays;
@@ -86,7 +88,12 @@ final class AvroRecords {
                     measureItem(in, type.getValueType());
                 });
             case STRING, BYTES -> measureBytes(in, numberIn(in));
-            case FIXED -> measureBytes(in, type.getFixedSize());
+            case FIXED -> {
+                if (fixedHasLength && FixedAsBytes.isPlainFixed(type) && numberIn(in) != type.getFixedSize()) {
+                    throw new IOException("bytes of a fixed length have another");
+                }
+                measureBytes(in, type.getFixedSize());
+            }
             case INT, LONG, ENUM -> numberIn(in);
             case BOOLEAN -> skip(in, 1);
             case FLOAT -> skip(in, Float.BYTES);

@@ -70,9 +70,13 @@ public record BoundedAvroIO(FileIO io, boolean keepsArrays) implements FileIO {
             try {
                 byte[] bytes = read(file, budget);
                 AvroFile avro = new AvroFile(bytes, budget);
-                avro.measure(keepsArrays);
+
                 boolean hasFixed =
                         String.valueOf(avro.header().get("avro.schema")).contains("\"fixed\"");
+                if (hasFixed && FixedAsBytes.haveLengthsIn(bytes, location(), keepsArrays)) {
+                    return new InMemoryInputFile(location(), bytes).newStream();
+                }
+                avro.measure(keepsArrays, false);
                 return new InMemoryInputFile(location(), hasFixed ? FixedAsBytes.in(bytes) : bytes).newStream();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

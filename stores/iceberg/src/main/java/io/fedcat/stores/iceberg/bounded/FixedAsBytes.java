@@ -18,6 +18,19 @@ import org.apache.avro.io.Decoder;
 final class FixedAsBytes {
     private FixedAsBytes() {}
 
+    /** Iceberg's Java writer gives them that length too, against its own schema. A file that is valid Avro counts as that. */
+    static boolean haveLengthsIn(byte[] file, String location, boolean keepsArrays) {
+        return decodesExactly(file, location, keepsArrays, true) && !decodesExactly(file, location, keepsArrays, false);
+    }
+
+    private static boolean decodesExactly(byte[] file, String location, boolean keepsArrays, boolean fixedHasLength) {
+        try {
+            return new AvroFile(file, new HeapBudget(location)).measure(keepsArrays, fixedHasLength);
+        } catch (IOException otherForm) {
+            return false;
+        }
+    }
+
     /** @param file whose decoding has been measured */
     static byte[] in(byte[] file) throws IOException {
         GenericDatumReader<Object> unfixing =
@@ -64,7 +77,7 @@ final class FixedAsBytes {
         };
     }
 
-    private static boolean isPlainFixed(Schema type) {
+    static boolean isPlainFixed(Schema type) {
         return type.getType() == Schema.Type.FIXED && type.getProp("logicalType") == null;
     }
 }

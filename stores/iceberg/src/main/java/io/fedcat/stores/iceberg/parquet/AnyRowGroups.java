@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
@@ -50,7 +51,15 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
     private final List<String> names;
     private final IdentityHashMap<SchemaElement, Integer> leaves = new IdentityHashMap<>();
 
+    private final Predicate<String> isUnread;
+
     public AnyRowGroups(Path path) {
+        this(path, name -> false);
+    }
+
+    /** See {@link FieldPlans}. */
+    AnyRowGroups(Path path, Predicate<String> isUnread) {
+        this.isUnread = isUnread;
         this.path = path;
         try (CheckedFile file = CheckedFile.open(org.apache.iceberg.Files.localInput(path.toFile()))) {
             ParquetFooter read = file.footer();
@@ -145,7 +154,7 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
             this.places = places;
             this.fitting = fitting;
             this.hasMaps = new boolean[places.length];
-            FieldPlans plans = new FieldPlans(this::chunkOf, fitting);
+            FieldPlans plans = new FieldPlans(this::chunkOf, fitting, isUnread);
             List<Optional<FieldDecoder>> each = new ArrayList<>();
             for (int i = 0; i < places.length; i++) {
                 each.add(

@@ -1,11 +1,13 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.RowSource;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
@@ -27,10 +29,11 @@ final class DecodedGroup implements BatchReader {
         List<Integer> places = StoredField.of(footer.metadata()).stream()
                 .map(stored -> ids.indexOf(stored.element().getField_id()))
                 .toList();
-        if (footer.shapes().values().stream()
-                .anyMatch(shape -> shape.conversion().isPresent())) {
+
+        if (footer.metadata().getSchema().stream()
+                .anyMatch(element -> element.getName().equals(StoredShape.WITNESS))) {
             throw new MisfitFileException(
-                    "expected a file with BYTE_STREAM_SPLIT to have no nanoseconds, and some of each struct's fields. Have the owner rewrite it");
+                    "expected a file with BYTE_STREAM_SPLIT to have some of each struct's fields. Have the owner rewrite it");
         }
         this.types = fields.stream().map(FileField::type).toList();
         this.absent = IntStream.range(0, ids.size())
@@ -42,8 +45,8 @@ final class DecodedGroup implements BatchReader {
                 .mapToLong(RowGroup::getNum_rows)
                 .sum();
         try {
-            this.rows = new AnyRowGroups(copy)
-                    .read(group, places.stream().mapToInt(Integer::intValue).toArray(), types, Values::fitStored);
+            this.rows = new AnyRowGroups(copy, name -> name.startsWith(NestedFit.UNREAD))
+                    .read(group, places.stream().mapToInt(Integer::intValue).toArray(), types, DecodedGroup::fit);
         } catch (IOException e) {
             throw unreadable(e);
         }
@@ -85,6 +88,18 @@ final class DecodedGroup implements BatchReader {
         } catch (IOException e) {
             throw unreadable(e);
         }
+    }
+
+    /** The footer shows nanoseconds as plain numbers. They are cut off as {@link StoredShape#inNanos} does it. */
+    private static Object fit(Object stored, ColumnType type) {
+        if (type instanceof NestedType) {
+            return NestedValues.fit(stored, type, NestedValues.OtherFields.IGNORED, DecodedGroup::fit);
+        }
+        boolean isTime = type.kind() == ColumnType.Kind.TIME
+                || type.kind() == ColumnType.Kind.TIMESTAMP
+                || type.kind() == ColumnType.Kind.TIMESTAMPTZ;
+        return Values.fitStored(
+                isTime && stored instanceof Long nanos ? IcebergTypes.toValue(nanos / 1000, type) : stored, type);
     }
 
     private static StoreException unreadable(Exception cause) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 
@@ -21,7 +22,11 @@ final class FieldPlans {
     private final Chunks chunks;
     private final NestedValues.Scalars fitting;
 
-    FieldPlans(Chunks chunks, NestedValues.Scalars fitting) {
+    private final Predicate<String> isUnread;
+
+    /** @param isUnread tells by its name whether an inner field may be passed over */
+    FieldPlans(Chunks chunks, NestedValues.Scalars fitting, Predicate<String> isUnread) {
+        this.isUnread = isUnread;
         this.chunks = chunks;
         this.fitting = fitting;
     }
@@ -88,7 +93,7 @@ final class FieldPlans {
                             : of(stored, child.type(), definition, repetition));
         }
         return all(children)
-                .filter(found -> hasDistinctNames && unused.isEmpty())
+                .filter(found -> hasDistinctNames && unused.keySet().stream().allMatch(isUnread))
                 .map(found -> FieldDecoder.ofGroup(false, definition, repetition, found));
     }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges another writer's group for a nested column. DuckDB finds a struct's fields by name, so each gets the one that its id has in the table. */
 final class NestedFit {
+    /** With this begins the name of each inner field that no column reads. */
+    static final String UNREAD = "unread:";
+
     private final Map<List<String>, Integer> ids = new HashMap<>();
     private final Set<Integer> lacking;
     private final FieldNotes notes;
@@ -85,7 +88,7 @@ final class NestedFit {
                     : Optional.of(type.children().get(i));
             if (isStruct) {
                 // No struct of a table has such a name.
-                element.setName(child.map(NestedType.Child::name).orElse("unread:" + i));
+                element.setName(child.map(NestedType.Child::name).orElse(UNREAD + i));
             }
             if (child.isPresent()) {
                 Optional<StoredShape> part = mend(inner.get(i), child.get().type(), own);

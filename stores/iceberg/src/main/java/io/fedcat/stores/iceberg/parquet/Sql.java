@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.stores.row.DuckDbText;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -50,6 +51,9 @@ final class Sql {
         Properties settings = new Properties();
         settings.setProperty("threads", "1");
         settings.setProperty("temp_directory", "");
+        // One odd file would otherwise fail all the readers that share the database, for good. It holds no data to
+        // protect.
+        settings.setProperty("disable_database_invalidation", "true");
         settings.setProperty("enable_external_file_cache", "false");
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
@@ -106,7 +110,8 @@ final class Sql {
     static String asStored(FileField field, String value) {
         return switch (field.type().kind()) {
             case DATE -> "CAST(%s - DATE '1970-01-01' AS INTEGER)".formatted(value);
-            case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)".formatted(value);
+            case TIME -> "epoch_us(%s)".formatted(value);
+            case TIMESTAMP, TIMESTAMPTZ -> DuckDbText.toMicros(value);
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, STRING, UUID, BINARY, NESTED -> value;
         };
     }
