@@ -101,11 +101,12 @@ class DetachedSourcesIT extends OnOneNode {
     }
 
     private void ingestTwo(String source) throws IOException {
+        ids += 2;
         run(
                         "ingest --source",
                         source,
                         table,
-                        Files.writeString(home.resolve(ids + ".csv"), "id\n%s\n%s\n".formatted(ids++, ids++)))
+                        Files.writeString(home.resolve(ids + ".csv"), "id\n%s\n%s\n".formatted(ids - 2, ids - 1)))
                 .text();
     }
 
