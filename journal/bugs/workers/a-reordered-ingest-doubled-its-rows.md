@@ -1,10 +1,10 @@
 # A reordered ingest doubled its rows
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/75, K18.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/75, inputs/45, K18.
 
 Found while mending [a similar bug](a-mended-ingest-was-taken-for-a-new-one.md).
 
-**How it showed.** An ingest from a pipe stopped at a bad row. It was repeated with its later rows first, and wrote the earlier 50,000 again.
+**How it showed.** An ingest from a pipe stopped at a bad row. It was repeated with its later rows first, and wrote the earlier 50,000 again. An independent test found the same for a directory that was repeated without its first file.
 
 **Cause.** Only an input from the same path was searched beyond its first batch, and only for eight rows of the earlier run's first batch.
 

@@ -283,6 +283,18 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
+    void aSmallFileOfADirectoryWhoseIngestFailedIsRefused() throws IOException {
+        create("id long", "").text();
+        write("in/a.csv", "id\n-1\n");
+        Path small = write("in/b.csv", "id\n-2\n");
+        write("in/c.csv", IntStream.range(0, 50_000).mapToObj(id -> id + "\n").collect(joining("", "id\n", "x\n")));
+        assertThat(run("ingest", table, home.resolve("in")).err()).contains("in row 50003");
+        assertThat(run("ingest", table, small).err()).contains("up to row 50000", "--id");
+        run("ingest", table, write("elsewhere.csv", "id\n-3\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50001,50001");
+    }
+
+    @Test
     void anIngestIsRecognisedInAnotherSpelling() throws IOException {
         create("id long; fee decimal(9,2); paid boolean", "").text();
         String rows = IntStream.range(0, 50_000)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipped how many rows of the input came before the first batch
  * @param forgot whether the run first forgot an earlier note of the same id
  * @param digests of the first batch
- * @param path of the input, if it has one, from format level 14 on. Refusals name it.
+ * @param path of the input, if it has one, from format level 14 on
  */
 record Beginning(
         String id,

@@ -63,7 +63,7 @@ final class Refusals {
     static StoreException overlaps(IngestNote note, Batch found, Batch next) {
         Beginning earlier = note.beginning();
         return new StoreException(
-                ("an unfinished ingest of %s wrote up to row %d, and this input has some of those rows among its rows %d to %d."
+                ("an unfinished ingest of %s wrote up to row %d, and this input may repeat some of those rows among its rows %d to %d."
                                 + " Take the rows that the table has out of this input, from row %d on, unless they are meant twice. Then run it with --forget %s%s")
                         .formatted(
                                 earlier.path() == null ? "another input" : earlier.path(),

@@ -119,7 +119,7 @@ final class Start {
 
         @Override
         public boolean sharesARowWith(Overlaps.Rows rows) {
-            return rows.haveOneOf(held.says());
+            return rows.haveOneOf(held.says()) || mayLieBetweenTraces(rows.batch(), held.says());
         }
 
         @Override
@@ -128,7 +128,7 @@ final class Start {
             List<Overlaps.Earlier> still = new ArrayList<>();
             for (HeldNote left : abandoned(now, held.says().beginning()::equals)) {
                 HeldNote settled = takeOver(left, now);
-                if (rows.haveOneOf(settled.says())) {
+                if (new Noted(settled).sharesARowWith(rows)) {
                     throw Refusals.overlaps(settled.says(), rows.batch(), input.batch());
                 }
                 still.add(new Noted(settled));
@@ -155,6 +155,16 @@ final class Start {
         public List<Overlaps.Earlier> foundIn(Overlaps.Rows rows) {
             throw allInDoubt(copy, notes);
         }
+    }
+
+    /** A small file of the directory that the other ingest read may have gone in without leaving one. */
+    private boolean mayLieBetweenTraces(Batch batch, IngestNote other) {
+        RowTraces traces = other.traces();
+        return traces != null
+                && stored != null
+                && !other.wroteNothing()
+                && batch.before() + batch.rows().size() < traces.step()
+                && stored.path().toString().startsWith(other.beginning().path() + "/");
     }
 
     private boolean hasLostItsNote(Copies.Copy copy, IngestNotes notes) {
