@@ -12,4 +12,7 @@ Recorded in the known issues, and shown by a script.
 Opening a pipe for writing too never blocks, but SQLite chooses its own flags. A watchdog cannot wake the thread by opening the pipe's other end, since the tenant can unlink it.
 A fix needs a build of SQLite of our own, or a process for each tenant.
 
-**Test.** `harness/known-issues/suspects/26-*`.
+**What was built.** `PipeWatch` asks Linux whether a thread that is opening a tenant's file waits for a pipe, and then refuses that tenant's directory to all other threads.
+So a tenant stops its own tables, and cannot take one thread after another. The first thread still waits, with any that entered beside it.
+
+**Test.** `TenantsPipeTest`, and for what is left `harness/known-issues/suspects/26-*`.

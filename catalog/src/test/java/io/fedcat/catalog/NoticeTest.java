@@ -152,6 +152,18 @@ class NoticeTest {
         assertThat(f.catalog.restores(null, 10).unnoticed()).isTrue();
     }
 
+    @Test
+    void belowLevel15AnAddedColumnUsesAKeyAgainAndNeedsOne() {
+        f = new Fixture(FormatLevel.LEVEL_14);
+        backUp();
+
+        f.refuse(NOTICE_NEEDED, f.alter(drop("pallets"), add("pallets")));
+        f.save(f.alter(drop("pallets"), drop("weight")));
+        f.refuse(NOTICE_NEEDED, f.alter(add("pallets")), "'pallets'");
+        f.save(f.alter(add("pallets")).asNoticed());
+        f.refuse(NOTICE_NEEDED, f.alter(add("weight")));
+    }
+
     private void backUp() {
         f.submit(RecordBackup.BEGINNING).orThrow();
     }

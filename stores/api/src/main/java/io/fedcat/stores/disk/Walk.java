@@ -135,7 +135,7 @@ final class Walk implements Closeable {
         }
         Set<OpenOption> all = new HashSet<>(List.of(options));
         all.add(NOFOLLOW_LINKS);
-        try {
+        try (PipeWatch unused = PipeWatch.over(path)) {
             return (FileChannel) parent.newByteChannel(path.getFileName(), all);
         } catch (NoSuchFileException namesOnlyTheLastPart) {
             throw new NoSuchFileException(path.toString());
