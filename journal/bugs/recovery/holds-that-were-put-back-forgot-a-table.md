@@ -1,6 +1,6 @@
 # Holds that were put back forgot another catalog's table
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/25, recovery/95.
+Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/25, recovery/33.
 
 Found by an independent test of recovery.
 

@@ -18,7 +18,10 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.follow.LakeFollower;
+import io.fedcat.workers.publish.Publisher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,6 +38,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -157,6 +161,31 @@ class AttachedTableIT extends OnOneNode {
         } finally {
             rest.stop(0);
         }
+    }
+
+    @Test
+    void aSnapshotThatIsFollowedDuringEachTryStarvesNoPublisherOrStatement() {
+        run("bad-records --set-aside", CALLS).text();
+        AtomicInteger tries = new AtomicInteger();
+        try (Stores stores = new Stores()) {
+            WorkerContext context = WorkerContext.of(client, stores, TableName.parse(CALLS), "slow")
+                    .withListener(event -> {
+                        if (event.step() == io.fedcat.workers.event.Step.STAGED && tries.incrementAndGet() < 5) {
+                            attach("--replace").text();
+                        }
+                    });
+            var table = client.cut(context.table()).join().table();
+            stores.log(table, table.source("log"))
+                    .append(0, List.of("torn".getBytes(UTF_8), "{\"id\": 3}".getBytes(UTF_8)));
+            try (Publisher publisher = new Publisher(context, "log", Duration.ZERO)) {
+                publisher.round();
+            }
+            RowChanges.Builder insert = new RowChanges.Builder(table, 0);
+            insert.add(List.of(4L, "Vigo"));
+            new Editor(context).apply(insert::build);
+        }
+        assertThat(ids()).isEqualTo("1 2 3 4");
+        assertThat(tries).hasValue(2);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -237,6 +238,26 @@ class DebeziumRecordsIT extends KeyedTables {
         assertVerified();
         send(change("d", 20, "'id':2,'status':'b'"));
         assertThat(rows()).containsExactly("3:a");
+    }
+
+    /** A local log has no headers, but reads a key that is named as the field is. */
+    @Test
+    void aChangeOfKeyThatTwoRoundsShareLosesNoLongArrayUnseen() {
+        setAsideBadRecords();
+        String marks = "'status':" + Collections.nCopies(600, 0.5);
+        BinaryOperator<String> half = (header, change) ->
+                "{\"record_header(__debezium.%s)\":\"AA==\",%s".formatted(header, change.substring(1));
+        send(change("c", 1, "'id':1," + marks), change("c", 2, "'id':2," + marks), change("c", 3, "'id':3," + marks));
+        send(
+                true,
+                half.apply("newkey", change("d", 10, "'id':1," + marks)),
+                half.apply("oldkey", change("c", 10, "'id':4")));
+        assertThat(table().edits().setAside()).isZero();
+
+        send(true, half.apply("newkey", change("d", 20, "'id':2")), half.apply("oldkey", change("c", 20, "'id':5")));
+        send(true, half.apply("oldkey", change("c", 30, "'id':6")), half.apply("newkey", change("d", 30, "'id':3")));
+        assertThat(table().edits().setAside()).isEqualTo(2);
+        assertThat(query("SELECT id FROM @ ORDER BY id")).containsExactly("3", "4", "6");
     }
 
     @Test

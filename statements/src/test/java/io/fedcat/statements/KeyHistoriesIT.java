@@ -93,6 +93,14 @@ class KeyHistoriesIT extends KeyedTables {
             return records.stream();
         }
 
+        Stream<String> takeAgain(int skipped) {
+            return IntStream.range(0, LENGTH)
+                    .filter(number -> !steps.get(number).name().startsWith("SQL"))
+                    .skip(skipped)
+                    .boxed()
+                    .flatMap(this::take);
+        }
+
         private void takePut(int at, String value) {
             boolean passesItsRow = status == null || at > order || (at == order && !isOfAStatement);
             if (passesItsRow
@@ -165,16 +173,19 @@ class KeyHistoriesIT extends KeyedTables {
                 publisher.close();
             }
         }
+        // A delete and a row of one order, repeated, cannot be told from a second delete and a repeated row.
+        Set<History> takenAsNew = histories.stream()
+                .filter(history ->
+                        history.status != null && !history.isOfAStatement && history.order == history.remembered)
+                .collect(Collectors.toSet());
         for (int skipped = LENGTH - 1; skipped >= 0; skipped--) {
             int from = skipped;
             // A tombstone goes by its arrival, so a repeated one is a new delete.
             send(histories.stream()
                     .filter(history -> !history.steps.contains(Step.TOMBSTONE))
-                    // A delete and a row of one order, repeated, cannot be told from a second delete and a repeated
-                    // row.
-                    .filter(history ->
-                            history.status == null || history.isOfAStatement || history.order != history.remembered)
-                    .flatMap(history -> history.sent.stream().skip(from))
+                    .flatMap(history -> takenAsNew.contains(history)
+                            ? history.takeAgain(from)
+                            : history.sent.stream().skip(from))
                     .toArray(String[]::new));
             assertAsPromised(histories);
         }

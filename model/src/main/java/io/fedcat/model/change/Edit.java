@@ -188,6 +188,25 @@ public record Edit(
                 setsAside);
     }
 
+    public Edit under(long laterSchemaId) {
+        return new Edit(
+                table,
+                source,
+                token,
+                laterSchemaId,
+                editsBefore,
+                readAt,
+                absorbs,
+                dead,
+                manifest,
+                rows,
+                reset,
+                screened,
+                graves,
+                author,
+                setsAside);
+    }
+
     public Edit resetting() {
         return new Edit(
                 table,

@@ -99,7 +99,7 @@ public final class EditTurn implements AutoCloseable {
                 .toList();
         requireInOneStore(edits);
         sender.report(Step.STAGED, rows, what);
-        Optional<Problem> refusal = sender.commit(changes, onceSaved, rows, what);
+        Optional<Problem> refusal = sender.commit(checked, changes, onceSaved, rows, what);
         if (refusal.isEmpty()) {
             confirm(edits);
         }

@@ -89,6 +89,7 @@ final class Completions {
     private final ChangeRound round;
     private final KeyStates states;
     private final KeyMoves moves;
+    private final SplitKeyChanges split;
     private final int[] arrayPlaces;
     private final Map<Origin, Suspect> perhapsLiteral = new HashMap<>();
     private final Map<Origin, Partial> partials = new LinkedHashMap<>();
@@ -102,6 +103,7 @@ final class Completions {
         this.round = round;
         this.states = states;
         this.moves = moves;
+        this.split = new SplitKeyChanges(round, states);
         this.arrayPlaces = IntStream.range(0, columns.size())
                 .filter(place -> columns.get(place).type() instanceof NestedType.ListOf
                         || columns.get(place).type().kind() == ColumnType.Kind.STRING)
@@ -120,6 +122,9 @@ final class Completions {
                     .forEach(nulls::set);
             nulls.andNot(leftOut);
             nulls.andNot(round.format().scalars(decoded, row));
+        }
+        if (!nulls.isEmpty() && round.format().changesAKey(decoded, row) && !moves.has(record.order())) {
+            split.insert(record, nulls);
         }
         // An insert has all its values, unless it is half of a change of key.
         if (leftOut.isEmpty() && (nulls.isEmpty() || (isRenamed && !moves.has(record.order())))) {
@@ -144,8 +149,11 @@ final class Completions {
     }
 
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
-    void delete(Key key, Version record, @Nullable Version before) {
+    void delete(Key key, Version record, @Nullable Version before, boolean changesAKey) {
         Order order = record.order();
+        if (changesAKey && before != null && !moves.has(order)) {
+            split.delete(record, before.origin());
+        }
         Origin base = round.format().isByLsn() && before != null && order.isAbove(before.order())
                 ? ifLatest(key, before)
                 : null;
@@ -160,6 +168,7 @@ final class Completions {
                 .forEach(found ->
                         requireNonNull(partials.get(found.record())).literals.add(found));
         Map<Origin, String> unknowable = new LinkedHashMap<>();
+        split.unknowable(arrayPlaces).forEach(half -> unknowable.put(half, PERHAPS_LEFT_OUT));
         for (Partial partial : partials.values()) {
             Version live = states.row(partial.key);
             if (live != null && live.origin().equals(partial.record.origin())) {
@@ -301,7 +310,7 @@ final class Completions {
                         .forEach(partial -> unknowable.put(partial.record.origin(), PERHAPS_LEFT_OUT)));
     }
 
-    private static boolean mayLieApart(int column, List<@Nullable Object> row) {
+    static boolean mayLieApart(int column, List<@Nullable Object> row) {
         long[] lengths = IntStream.range(0, row.size())
                 .mapToLong(place -> RowLength.of(row.subList(place, place + 1)))
                 .toArray();

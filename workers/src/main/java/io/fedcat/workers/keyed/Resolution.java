@@ -236,7 +236,7 @@ public final class Resolution {
             case WINS -> {
                 arrivals.won(key, record, sentAtMs);
                 if (op == ChangeOp.DELETE) {
-                    delete(key, change, record, live);
+                    delete(key, change, record, live, format.changesAKey(decoded, row));
                     return false;
                 }
                 if (format.wrapsAKeyLikeJson(decoded, row)) {
@@ -307,7 +307,8 @@ public final class Resolution {
         states.replace(key, live, record);
     }
 
-    private void delete(Key key, Precedence.Change change, Version record, @Nullable Version live) {
+    private void delete(
+            Key key, Precedence.Change change, Version record, @Nullable Version live, boolean changesAKey) {
         if (live != null && doubled.spares(key, record, change.after(), live)) {
             return;
         }
@@ -323,7 +324,7 @@ public final class Resolution {
                 states.mark(Mark.DELETED_AFTER.of(key), change.after());
             }
         }
-        completions.delete(key, record, live);
+        completions.delete(key, record, live, changesAKey);
         states.replace(key, live, Version.deleted(record.order()));
     }
 

@@ -350,7 +350,7 @@ final class Publishing implements AutoCloseable {
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
         List<Change> changes = new ArrayList<>(List.of(publish));
         killing.ifPresent(changes::add);
-        return isSaved(turn.commit(changes, Step.PUBLISHED, records, what));
+        return isSaved(turn.commit(table, changes, Step.PUBLISHED, records, what));
     }
 
     /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */

@@ -163,6 +163,12 @@ public final class Turn implements AutoCloseable {
 
     /** As {@link #commit(List, long, String)}, for changes whose saving is a step of its own. */
     public Optional<Problem> commit(List<? extends Change> changes, Step onceSaved, long rows, String what) {
+        return commit(null, changes, onceSaved, rows, what);
+    }
+
+    /** @param read the cut that the changes were made from, if they may be {@linkplain FollowedSnapshots carried over} */
+    public Optional<Problem> commit(
+            @Nullable Table read, List<? extends Change> changes, Step onceSaved, long rows, String what) {
         watch.reachedCommit();
         Outcome<Receipt.Committed> outcome = catalog.settle(
                 new Commit(context.name(), List.copyOf(changes)),
@@ -171,6 +177,12 @@ public final class Turn implements AutoCloseable {
             throw new UnknownOutcomeException(unknown);
         }
         if (outcome instanceof Outcome.Refused<Receipt.Committed> refused) {
+            Optional<List<Change>> carried = read != null && refused.code() == ErrorCode.SCHEMA_CHANGED
+                    ? FollowedSnapshots.carryOver(changes, read, table())
+                    : Optional.empty();
+            if (carried.isPresent()) {
+                return commit(read, carried.get(), onceSaved, rows, what);
+            }
             Problem problem = new Problem(refused.code(), refused.message());
             report(Step.REFUSED, rows, problem.toString(), new CatalogException(problem));
             return Optional.of(problem);

@@ -25,7 +25,11 @@ public enum Mark {
     /** Likewise, how many of those it deleted. */
     FURTHER_DELETES(11),
     /** The source has had two rows of one key, under the key {@link #TABLE}. */
-    DEFERRABLE(12);
+    DEFERRABLE(12),
+    /** By column and place, a long array that the delete of a change of key lacked. */
+    LONG_IN_OLD_KEY(13),
+    /** Likewise, a null in its insert. */
+    NULL_IN_NEW_KEY(14);
 
     public static final Key TABLE = new Key(0, 0);
 

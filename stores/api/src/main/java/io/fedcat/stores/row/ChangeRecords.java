@@ -73,6 +73,7 @@ public final class ChangeRecords {
     private final int beforePlace;
     private final int snapshotPlace;
     private final int scalarsPlace;
+    private final int[] otherKeyPlaces;
     private final int tombstonePlace;
     private final int recordKeyPlace;
     private final int timestampPlace;
@@ -113,6 +114,11 @@ public final class ChangeRecords {
         this.snapshotPlace =
                 ofEnvelopes ? add(ColumnType.Kind.STRING, "json_text(%s)".formatted(StatedFields.SNAPSHOT)) : NOWHERE;
         this.scalarsPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:scalars") : NOWHERE;
+        this.otherKeyPlaces = resolves && isByLsn
+                ? Stream.of(RowImages.OLD_KEY_FIELD, RowImages.NEW_KEY_FIELD)
+                        .mapToInt(header -> add(ColumnType.Kind.BINARY, header))
+                        .toArray()
+                : new int[0];
         this.tombstonePlace = table.keyed() ? NOWHERE : add(ColumnType.Kind.BOOLEAN, "fedcat:tombstone");
         this.recordKeyPlace = resolves && !isDebezium && hasOneKeyInTheValue() && takesAnyText(wanted.get(keyPlaces[0]))
                 ? add(ColumnType.Kind.BINARY, RECORD_KEY)
@@ -177,6 +183,12 @@ public final class ChangeRecords {
     /** The columns that are no arrays in the source, as far as the record has a schema to say so. */
     public BitSet scalars(Batch records, int row) {
         return bitsAt(scalarsPlace, records, row);
+    }
+
+    /** Whether a header says that it is half of a change of key. */
+    public boolean changesAKey(Batch records, int row) {
+        return IntStream.of(otherKeyPlaces)
+                .anyMatch(place -> !records.column(place).isNull(row));
     }
 
     public boolean hasBefore(Batch records, int row) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the source's row before and after a change from Debezium's envelopes, as they were sent. A resolver needs that of few records. */
 public final class RowImages {
+    static final String OLD_KEY_FIELD = "record_header(__debezium.oldkey)";
+    static final String NEW_KEY_FIELD = "record_header(__debezium.newkey)";
+
     private static final String AFTER = Upsert.Format.DEBEZIUM.pathOf("");
 
     /** What Debezium sends, unless it has a default, for a column that cannot be null and that PostgreSQL left out. */
@@ -28,12 +31,8 @@ public final class RowImages {
 
     private static final JsonMapper TREES = new JsonMapper(JsonRecords.JSON.copy());
 
-    private static final List<String> PARTS = List.of(
-            "json_text(before)",
-            "json_text(schema)",
-            "record_header(__debezium.oldkey)",
-            "record_header(__debezium.newkey)",
-            "record_timestamp()");
+    private static final List<String> PARTS =
+            List.of("json_text(before)", "json_text(schema)", OLD_KEY_FIELD, NEW_KEY_FIELD, "record_timestamp()");
     private static final List<String> TYPES_OF_PARTS = List.of("string", "string", "binary", "binary", "long");
     private static final int BEFORE = 0;
     private static final int SCHEMA = 1;
