@@ -69,6 +69,8 @@ class RunnersLongIT {
                     requireNonNull(lake.remove("s3.secret-access-key")),
                     "AWS_EC2_METADATA_DISABLED",
                     "true",
+                    "FEDCAT_ZONE",
+                    "zone-of-the-server",
                     "MAIL_PASSWORD",
                     "secret-of-the-host",
                     StoreSettings.VARIABLE,
@@ -97,9 +99,13 @@ class RunnersLongIT {
                                 heap.toString())
                         .start()
                         .waitFor();
-                assertThat(Stream.of("secret-of-the-lake", "secret-of-another-team", "secret-of-the-host")
+                assertThat(Stream.of(
+                                        "zone-of-the-server",
+                                        "secret-of-the-lake",
+                                        "secret-of-another-team",
+                                        "secret-of-the-host")
                                 .filter(Files.readString(heap, ISO_8859_1)::contains))
-                        .containsExactly("secret-of-the-lake");
+                        .containsExactly("zone-of-the-server", "secret-of-the-lake");
             }
         }
     }

@@ -279,6 +279,13 @@ class GeneratedStatementsIT {
     }
 
     @Test
+    void anExplicitCastOfTextIsDuckDbs() throws SQLException {
+        compare("INSERT INTO n.t (s) VALUES ('[7]')");
+        compare("INSERT INTO n.t (l, u, n) SELECT s::bigint[] AS x, x AS y, Y[1] FROM n.t");
+        compare("UPDATE n.t SET l = cast_to_type(s, l)");
+    }
+
+    @Test
     void aBatchOfValuesIsOneCommitUnlessItReadsItsTable() {
         List<List<String>> runs = List.of(List.of("1"), List.of("'x'"));
         assertThatThrownBy(() -> statements.executeBatch(

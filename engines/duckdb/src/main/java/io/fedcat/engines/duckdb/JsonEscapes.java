@@ -2,11 +2,14 @@ package io.fedcat.engines.duckdb;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.engines.duckdb.TextEdits.Span;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Where text meets a list, a struct or a map, as in {@code coalesce} or a UNION, DuckDB casts it unasked. That cast takes JSON, but only
@@ -27,11 +30,13 @@ final class JsonEscapes {
     private final Database database;
     private final JsonNode tree;
     private final TextEdits edits;
+    private final Map<Span, JsonNode> expressions = new HashMap<>();
 
     private JsonEscapes(Database database, String select) {
         this.database = database;
         this.tree = ParsedQuery.treeOf(database, select);
         this.edits = new TextEdits(select);
+        index(tree);
     }
 
     /** @param database has a stand-in for each of the query's tables */
@@ -39,22 +44,19 @@ final class JsonEscapes {
         JsonEscapes escapes = new JsonEscapes(database, select);
         JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := false, skip_null := true)"
                 .formatted(Sql.string(NamedFiles.withStandIns(select, escapes.tree, database)))));
-        Set<Optional<Span>> asked = Trees.nodesOfType(escapes.tree, "OPERATOR_CAST").stream()
-                .filter(cast ->
-                        NESTED.contains(cast.at("/type_expr/type_name").asText().toUpperCase(Locale.ROOT)))
-                .map(Span::of)
-                .collect(Collectors.toSet());
+
         Trees.nodesOfType(plan, "OPERATOR_CAST").stream()
-                .filter(cast ->
-                        parsesText(cast.at("/arguments/0"), cast.path("return_type")) && !asked.contains(Span.of(cast)))
+                .filter(cast -> parsesText(cast.at("/arguments/0"), cast.path("return_type")))
                 .forEach(escapes::mend);
         return escapes.edits.result();
     }
 
     private void mend(JsonNode cast) {
         Span span = Span.of(cast).orElseThrow(JsonEscapes::refusal);
-        JsonNode written =
-                find(tree, span).filter(node -> isText(cast.at("/arguments/0"))).orElseThrow(JsonEscapes::refusal);
+        JsonNode written = Optional.ofNullable(expressions.get(span)).orElseThrow(JsonEscapes::refusal);
+        if (isAsked(written, new HashSet<>())) {
+            return;
+        }
         String kind = written.path("class").asText();
         if (kind.equals("CONSTANT")) {
             // Only a literal is cast in most places.
@@ -64,14 +66,12 @@ final class JsonEscapes {
             }
             return;
         }
-        if (kind.equals("STAR")) {
+        if (kind.equals("STAR") || !isText(cast.at("/arguments/0"))) {
             throw refusal();
         }
         boolean namesAColumn = kind.equals("COLUMN_REF")
                 && written.path("alias").asText().isEmpty()
-                && Trees.nodesOfType(tree, "SELECT_NODE").stream()
-                        .anyMatch(select ->
-                                select.path("select_list").valueStream().anyMatch(written::equals));
+                && selected().anyMatch(written::equals);
         JsonNode names = written.path("column_names");
         edits.insert(startOf(written, span), BEFORE);
         edits.insert(
@@ -80,6 +80,25 @@ final class JsonEscapes {
                         + (namesAColumn
                                 ? "AS " + Sql.name(names.get(names.size() - 1).asText()) + " "
                                 : ""));
+    }
+
+    /** A cast that is used again by its alias has the place of that use. */
+    private boolean isAsked(JsonNode written, Set<String> followed) {
+        JsonNode names = written.path("column_names");
+        if (names.size() != 1) {
+            return NESTED.contains(written.at("/type_expr/type_name").asText().toUpperCase(Locale.ROOT))
+                    || written.path("function_name").asText().equalsIgnoreCase("cast_to_type");
+        }
+        String name = names.get(0).asText();
+        return followed.add(name)
+                && selected()
+                        .anyMatch(
+                                item -> item.path("alias").asText().equalsIgnoreCase(name) && isAsked(item, followed));
+    }
+
+    private Stream<JsonNode> selected() {
+        return Trees.nodesOfType(tree, "SELECT_NODE").stream()
+                .flatMap(select -> select.path("select_list").valueStream());
     }
 
     /** The span of an operator that follows its operand lacks that, and the brackets around it. */
@@ -102,12 +121,9 @@ final class JsonEscapes {
         }
     }
 
-    private static Optional<JsonNode> find(JsonNode node, Span span) {
-        return node.has("class") && Span.of(node).equals(Optional.of(span))
-                ? Optional.of(node)
-                : node.valueStream()
-                        .flatMap(child -> find(child, span).stream())
-                        .findFirst();
+    private void index(JsonNode node) {
+        Span.of(node).filter(span -> node.has("class")).ifPresent(span -> expressions.putIfAbsent(span, node));
+        node.forEach(this::index);
     }
 
     private static boolean parsesText(JsonNode from, JsonNode to) {

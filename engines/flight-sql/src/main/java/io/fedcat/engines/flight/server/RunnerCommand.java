@@ -39,7 +39,7 @@ record RunnerCommand(
 
     /** The variables that a runner gets: those of the system, and those by which the stores' own libraries find their way. */
     private static final Pattern PASSED_VARIABLES = Pattern.compile(
-            "PATH|HOME|USER|LANG|LANGUAGE|TZ|TZDIR|JAVA_HOME|LOCPATH|LOCALE_ARCHIVE|GLIBC_TUNABLES|(?i:\\w+_proxy)"
+            "FEDCAT_ZONE|PATH|HOME|USER|LANG|LANGUAGE|TZ|TZDIR|JAVA_HOME|LOCPATH|LOCALE_ARCHIVE|GLIBC_TUNABLES|(?i:\\w+_proxy)"
                     + "|(LC|LD|DYLD|MALLOC|SSL_CERT|AWS|GOOGLE|GCE|GCLOUD|CLOUDSDK|AZURE|IDENTITY|MSI|HADOOP)_\\w+|KRB5\\w+|PG(PASSFILE|SERVICEFILE|SYSCONFDIR)");
 
     long maxResidentMib() {
