@@ -27,11 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whoever may write only to the cache can make no statement store or spare a row. */
+/** Whoever may write only to the cache can change no answer, and make no statement store or spare a row. */
 class ForgedCacheIT extends OnOneNode {
     @ParameterizedTest
     @ValueSource(strings = {"log", "rows"})
-    void statementsTakeNoRowFromAForgedFile(String kind, @TempDir Path home) throws IOException {
+    void queriesAndStatementsTakeNoRowFromAForgedFile(String kind, @TempDir Path home) throws IOException {
         String name = "t." + kind + "_orders";
         run(
                         "table create -f",
@@ -47,7 +47,9 @@ class ForgedCacheIT extends OnOneNode {
                 .text();
         run("renderer --once", name).text();
         CacheDirectory cache = forge(client.cut(TableName.parse(name)).join().table());
-        assertThat(run("sql", "SELECT note FROM " + name).text()).contains("forged");
+        assertThat(run("sql", "SELECT note FROM " + name).text())
+                .contains("sound")
+                .doesNotContain("forged");
 
         run(
                         "sql",
@@ -84,6 +86,9 @@ class ForgedCacheIT extends OnOneNode {
             checksum.update(changed, 0, changed.length - Integer.BYTES);
             ByteBuffer.wrap(changed).putInt(changed.length - Integer.BYTES, (int) checksum.getValue());
             cache.writeIndex(table.changedAt() + 1, changed);
+            assertThat(stores.cache(table).available(table).files())
+                    .extracting(CachedFile::path)
+                    .containsExactly(forged.path());
             return cache;
         }
     }

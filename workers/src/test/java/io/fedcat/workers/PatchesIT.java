@@ -126,13 +126,47 @@ class PatchesIT extends OnOneTable {
     @Test
     void aRendererReplacesTheFilesOfAFrontForWriters() {
         shipments.ingest(ROWS, 10);
-        shipments.stores().cache(shipments.table()).render(shipments.table());
+        shipments.stores().cache(shipments.table()).render(shipments.table(), () -> FormatLevel.LEVEL_12);
         assertThat(positionsThatAWriterReadsFromTheStore()).isEqualTo(10);
+        byte[] unsigned = cache().readIndex(cache().listIndexes().get(0));
 
         render();
 
         assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
         assertThat(render().files()).isZero();
+
+        cache().writeIndex(shipments.table().changedAt() + 1, unsigned);
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+    }
+
+    @Test
+    void aNewProcessLearnsOfManyFilesFromTheRenderersRegisterUnlessThatIsForged() throws IOException {
+        for (int write = 0; write < 40; write++) {
+            ingest(300);
+            shipments.stores().cache(shipments.table()).available(shipments.table());
+        }
+        correct(20, Segmenting.ALWAYS);
+        Table table = shipments.table();
+        FalseIndex.register(shipments.stores().cache(table), table);
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+
+        cache().deleteFiles(cache().listFiles().keySet().stream()
+                .filter(name -> name.endsWith(".parquet"))
+                .toList());
+        assertThat(gapsInANewProcess(table)).isEmpty();
+
+        Path register =
+                Path.of(cache().pathOf(cache().listFiles().keySet().iterator().next()));
+        byte[] bytes = Files.readAllBytes(register);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(register, bytes);
+        assertThat(gapsInANewProcess(table)).isNotEmpty();
+    }
+
+    private static List<Cover.Gap> gapsInANewProcess(Table table) {
+        try (Stores reader = new Stores()) {
+            return reader.cache(table).signed().available(table, any -> true).gaps();
+        }
     }
 
     /** The index lists the file of a correction that is outdated, or was never committed, in place of the true one. An old row gets a patch, and a new one a replacement. */

@@ -45,12 +45,24 @@ class RowSegmentsIT extends OnOneTable {
         List<Row> old = TableScan.of(before).rows(shipments.stores()).toList();
         List<Row> corrected = TableScan.of(after).rows(shipments.stores()).toList();
         assertThat(corrected).hasSize(4800);
+        for (Table table : List.of(before, after)) {
+            // Only the row store can say that a signed correction was committed.
+            assertThat(shipments
+                            .stores()
+                            .cache(table)
+                            .signed()
+                            .available(table, any -> true)
+                            .gaps())
+                    .isEmpty();
+        }
+        assertCached(after, corrected);
+        assertCached(before, old);
 
         Path rows = Path.of(after.source(Shipments.ROWS).location());
         Files.move(rows, dir.resolve("away"));
 
-        assertCached(after, corrected);
-        assertCached(before, old);
+        assertThat(asAFrontHasThem(after)).isEqualTo(sorted(corrected));
+        assertThat(asAFrontHasThem(before)).isEqualTo(sorted(old));
     }
 
     @Test
@@ -158,6 +170,15 @@ class RowSegmentsIT extends OnOneTable {
         return sorted(scan.splitsThroughCache(stores)
                 .flatMap(split -> scan.read(stores, split).toList().stream())
                 .toList());
+    }
+
+    private static List<Row> asAFrontHasThem(Table table) {
+        try (Stores front = new Stores()) {
+            TableScan scan = TableScan.of(table);
+            return sorted(scan.laneSplitsThroughCache(front, front.cache(table).available(table)).stream()
+                    .flatMap(split -> scan.read(front, split).toList().stream())
+                    .toList());
+        }
     }
 
     private static List<Row> sorted(List<Row> rows) {

@@ -30,7 +30,8 @@ record KeyScan(Stores stores, Table table, Keys keys) {
     /** Those of some of the table's own sources that may have any of the keys. */
     List<Split> splitsOf(Predicate<Source> wanted) {
         TableScan scan = TableScan.of(table).where(keys.filter());
-        try (Stream<Split> splits = scan.splitsForAWriter(stores, wanted.and(source -> !source.showsAttachedTable()))) {
+        try (Stream<Split> splits =
+                scan.splitsThroughCache(stores, wanted.and(source -> !source.showsAttachedTable()))) {
             return splits.toList();
         }
     }

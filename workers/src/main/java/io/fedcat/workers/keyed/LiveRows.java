@@ -126,7 +126,7 @@ record LiveRows(Stores stores, TableScan scan) {
     }
 
     private List<Split> splits() {
-        try (Stream<Split> listed = scan.splitsForAWriter(stores, any -> true)) {
+        try (Stream<Split> listed = scan.splitsThroughCache(stores, any -> true)) {
             return listed.toList();
         }
     }

@@ -42,6 +42,13 @@ public final class FalseIndex {
         Index.write(cache, table.changedAt(), chunks, Index.NONE, () -> false);
     }
 
+    /** Lists and registers a cut's files truly, as a renderer does that has nothing to merge. */
+    public static void register(TableCache cache, Table table) {
+        Cover cover = cache.available(table);
+        raise(cache.directory(table), table, cover);
+        cache.signed().register(table, cover.pieces().size(), () -> true);
+    }
+
     /** Writes the newest index again, as a writer does that keeps no omissions. */
     public static void withoutItsEnd(CacheDirectory cache, Table table) {
         ByteWriter out = new ByteWriter().number(1);

@@ -99,7 +99,8 @@ public final class CopyExpiry {
 
     private void forEachFile(Table table, Consumer<String> path) {
         stores.cache(table)
-                .available(table, file -> CachedFiles.hasCopy(table, file))
+                .signed()
+                .available(table, any -> true, file -> CachedFiles.hasCopy(table, file))
                 .pieces()
                 .forEach(piece -> path.accept(piece.file().path()));
         for (Source source : table.sources()) {

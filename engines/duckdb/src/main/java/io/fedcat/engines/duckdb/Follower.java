@@ -122,7 +122,7 @@ final class Follower {
     }
 
     private void fetchCached(TableScan scan) {
-        Cover cover = stores.cache(scan.table()).available(scan.table());
+        Cover cover = stores.cache(scan.table()).signed().available(scan.table(), any -> true);
         CachedFiles.forgetReplaced(scan.table(), cover);
         Set<String> before = cached;
         cached = cover.pieces().stream().map(piece -> piece.file().path()).collect(toSet());

@@ -41,10 +41,9 @@ final class ReadAhead {
     }
 
     /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
-    static Supplier<Cover> cover(Stores stores, Table table, boolean forAWriter) {
-        CompletableFuture<Cover> cover = Threads.start(() -> forAWriter
-                ? stores.cache(table).signed().available(table, any -> true)
-                : stores.cache(table).available(table, file -> CachedFiles.hasCopy(table, file)));
+    static Supplier<Cover> cover(Stores stores, Table table) {
+        CompletableFuture<Cover> cover = Threads.start(() ->
+                stores.cache(table).signed().available(table, any -> true, file -> CachedFiles.hasCopy(table, file)));
         return () -> Threads.await(cover);
     }
 

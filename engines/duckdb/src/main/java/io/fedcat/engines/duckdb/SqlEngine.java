@@ -53,7 +53,7 @@ public final class SqlEngine {
         this.forAWriter = forAWriter;
     }
 
-    /** The same engine for a caller that changes a table by what it reads. See {@link io.fedcat.stores.cache.SignedFiles}. */
+    /** The same engine for a caller that changes a table by what it reads. */
     public SqlEngine forAWriter() {
         return new SqlEngine(stores, options, sandbox, true);
     }
@@ -284,9 +284,8 @@ public final class SqlEngine {
     private record Defined(List<TableView> views, boolean binds) {}
 
     private Defined define(Database database, ParsedQuery query, List<Table> tables, Phases phases, EarlyStop bet) {
-        List<Supplier<Cover>> covers = tables.stream()
-                .map(table -> ReadAhead.cover(stores, table, forAWriter))
-                .toList();
+        List<Supplier<Cover>> covers =
+                tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         createSchemas(database, query);
         TrialPlan trial = TrialPlan.of(database, query, tables);
         phases.end("plan");

@@ -107,15 +107,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The same rows as {@link #splits(Stores)} has, but from the table's cache as far as that has them. Close the stream. */
     public Stream<Split> splitsThroughCache(Stores stores) {
-        return splitsThroughCache(stores, stores.cache(table).available(table), any -> true);
+        return splitsThroughCache(stores, any -> true);
     }
 
-    /** The same for some sources, and for a caller that changes a table by what it reads. See {@link io.fedcat.stores.cache.SignedFiles}. */
-    public Stream<Split> splitsForAWriter(Stores stores, Predicate<Source> wanted) {
-        return splitsThroughCache(stores, stores.cache(table).signed().available(table, wanted), wanted);
-    }
-
-    private Stream<Split> splitsThroughCache(Stores stores, Cover cover, Predicate<Source> wanted) {
+    /** The same for some sources. */
+    public Stream<Split> splitsThroughCache(Stores stores, Predicate<Source> wanted) {
+        Cover cover = stores.cache(table).signed().available(table, wanted);
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.FILES && wanted.test(source))
                 .map(source -> fileSplitsThroughCache(stores, source))
@@ -129,10 +126,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The splits of all logs and row stores: the cached files that may match the filter, and the positions that are not cached. */
     public List<Split> laneSplitsThroughCache(Stores stores) {
-        return laneSplitsThroughCache(stores, stores.cache(table).available(table));
+        return laneSplitsThroughCache(stores, stores.cache(table).signed().available(table, any -> true));
     }
 
-    /** @param cover what the cache has {@linkplain TableCache#available available} for this very table, which no filter changes */
+    /** @param cover what the cache has {@linkplain io.fedcat.stores.cache.SignedFiles available} for this very table, which no filter changes */
     public List<Split> laneSplitsThroughCache(Stores stores, Cover cover) {
         List<Split> splits = new ArrayList<>();
         table.sources().forEach(source -> splits.addAll(gapSplits(source, cover)));

@@ -147,7 +147,7 @@ public final class SharedKeys {
             }
         }
         try (Stream<Split> splits = scan.where(new Filter.And(bounds))
-                .splitsForAWriter(stores, source -> !source.name().equals(history.name()))) {
+                .splitsThroughCache(stores, source -> !source.name().equals(history.name()))) {
             return splits.toList();
         }
     }

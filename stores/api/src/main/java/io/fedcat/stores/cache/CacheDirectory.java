@@ -114,6 +114,12 @@ public interface CacheDirectory {
     /** It is empty if there is no such page. */
     byte[] readPage(String name);
 
+    /** Signs a {@link Register}, and writes it among the files. No index lists it, so it is collected in time. */
+    void writeRegister(long version, byte[] content);
+
+    /** The newest. It is empty unless a worker has signed it. */
+    byte[] readRegister();
+
     /** Unlike other files, a head has a name of its writer's choice. */
     void writeHead(String name, byte[] content);
 

@@ -83,20 +83,11 @@ public final class TableCache {
                 .findFirst();
     }
 
-    /** Covers as much of a cut as is cached now. It writes nothing, and a cache that fails or is silent counts as empty. */
+    /** Covers as much of a cut as the indexes and heads say is cached. Rows are read through {@link #signed}, which checks that. */
     public Cover available(Table table) {
-        return available(table, any -> true);
-    }
-
-    /** For a reader that has copies of some files, and would have to wait for the others. */
-    public Cover available(Table table, Predicate<CachedFile> isAtHand) {
         if (homeOf(table).isPresent() && hasLaneRows(table)) {
             try {
-                List<Chunk> chunks = find(table);
-                return SourceCover.join(choose(table, chunks).stream()
-                        .map(best ->
-                                FilesAtHand.prefer(best, chunks, isAtHand, some -> choose(table, best.source(), some)))
-                        .toList());
+                return SourceCover.join(choose(table, find(table)));
             } catch (StoreException e) {
                 LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
             }
@@ -194,7 +185,7 @@ public final class TableCache {
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
     public Progress render(Table table) {
-        return render(table, () -> FormatLevel.LEVEL_11);
+        return render(table, () -> FormatLevel.NEWEST);
     }
 
     /** @param level the catalog's, which is asked for only if a log is busy, or there is something to write */
@@ -230,6 +221,7 @@ public final class TableCache {
                         : RenderPlan.toMerge(cover.without(found.revisions().youngFiles())),
                 Integer.MAX_VALUE);
         publish(table, chunks, tendPatches(rendering, covers, source -> true), level);
+        signedFiles.register(table, chunks.all().size(), () -> level.get().has(FormatLevel.LEVEL_13));
         return rendering.progress();
     }
 

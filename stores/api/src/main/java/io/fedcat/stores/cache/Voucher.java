@@ -32,6 +32,14 @@ public record Voucher(
     record Staged(long revision, Positions positions) {
         static final Staged NONE = new Staged(0, Positions.NONE);
 
+        static Staged read(ByteReader in) {
+            return new Staged(in.number(), Positions.read(in));
+        }
+
+        void write(ByteWriter out) {
+            positions.write(out.number(revision));
+        }
+
         long revisionIn(LaneRange range) {
             return positions.in(range).length == 0 ? 0 : revision;
         }
@@ -86,7 +94,7 @@ public record Voucher(
                         Optional.of(CacheCodec.readSchema(in)),
                         ranges,
                         Sieve.read(in),
-                        new Staged(in.number(), Positions.read(in)),
+                        Staged.read(in),
                         omissions)
                 : new Voucher(schema, Optional.empty(), ranges, Sieve.ALL, Staged.NONE, omissions);
     }
@@ -101,7 +109,7 @@ public record Voucher(
         omissions.write(out.list(ranges, CacheCodec::writeRange));
         CacheCodec.writeSchema(out, columns.orElseThrow());
         sieve.write(out);
-        staged.positions.write(out.number(staged.revision));
+        staged.write(out);
         return out.toArray();
     }
 

@@ -1,8 +1,12 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.Sha256;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CacheDirectory.Selection;
 import io.fedcat.stores.cache.CachedFile;
@@ -68,6 +72,9 @@ final class IcebergCache implements CacheDirectory {
     private static final int DELETIONS_IN_A_ROW = 16;
     private static final String SORTED = ".sorted";
     private static final String SIGNED = ".signed";
+
+    /** It has bounds, so a purge erases it as it does any page that no index lists. */
+    private static final String REGISTER = ".register.page";
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -301,6 +308,41 @@ final class IcebergCache implements CacheDirectory {
     @Override
     public byte[] readPage(String name) {
         return readIfPresent(files + name);
+    }
+
+    @Override
+    public void writeRegister(long version, byte[] content) {
+        byte[] signature = signers.signer(prefix(version)).sign(digestOfRegister(content));
+        write(
+                newPath(files, version, REGISTER),
+                new ByteWriter().bytes(signature).bytes(content).toArray());
+    }
+
+    @Override
+    public byte[] readRegister() {
+        // The newest may be unfinished.
+        return listFiles().keySet().stream()
+                .filter(name -> name.endsWith(REGISTER))
+                .sorted(Comparator.reverseOrder())
+                .limit(2)
+                .flatMap(name -> verifiedRegister(readIfPresent(files + name)).stream())
+                .findFirst()
+                .orElse(new byte[0]);
+    }
+
+    private Optional<byte[]> verifiedRegister(byte[] stored) {
+        try {
+            ByteReader in = new ByteReader(stored);
+            byte[] signature = in.bytes();
+            return Optional.of(in.bytes()).filter(content -> signers.isTrusted(digestOfRegister(content), signature));
+        } catch (CatalogException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    /** It is longer than a file's digest, so neither's signature passes for the other's. */
+    private static byte[] digestOfRegister(byte[] content) {
+        return new ByteWriter().text(REGISTER).raw(Sha256.of(content)).toArray();
     }
 
     @Override
