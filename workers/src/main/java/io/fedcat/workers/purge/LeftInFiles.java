@@ -74,9 +74,9 @@ final class LeftInFiles {
 
     /** It must come once nothing else is left, so that no retained cut needs what it erases. */
     void eraseCachedBounds(Leftovers found) {
-        inventories.values().forEach(FileInventory::deleteCopiesOfDeletedFiles);
         inventories.forEach(
                 (tenancy, inventory) -> inventory.emptyFormerLocations(tenancy.retainedBy(found.retention())));
+        inventories.values().forEach(each -> each.deleteCopiesOfDeletedFiles(inventories.values()));
         TableCache.homeOf(found.table()).ifPresent(home -> {
             CacheDirectory cache = found.stores().files(found.table(), home).cache();
             boolean hasFront = cache.listFiles().keySet().stream().anyMatch(CachedBounds::isOfAFront);

@@ -6,6 +6,7 @@ import io.fedcat.stores.FileInventory;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,11 +52,22 @@ final class IcebergInventory implements FileInventory {
     }
 
     @Override
-    public void deleteCopiesOfDeletedFiles() {
+    public List<String> originals() {
+        DataFileCensus census = new DataFileCensus(io, layout);
+        Stream<String> metadata = Stream.concat(
+                        Stream.of(layout), formers.stream().map(FormerLocation::layout))
+                .map(Layout::metadataDirectory)
+                .flatMap(directory -> census.namesIn(directory).stream().map(name -> directory + name));
+        return Stream.concat(filesOfRows().stream(), metadata).toList();
+    }
+
+    @Override
+    public void deleteCopiesOfDeletedFiles(Collection<FileInventory> all) {
         String directory = layout.home() + "/cache/renumbered/";
         DataFileCensus census = new DataFileCensus(io, layout);
         Set<String> copies = census.namesIn(directory);
-        Set<String> left = Stream.concat(filesOfRows().stream(), census.namesIn(layout.metadataDirectory()).stream())
+        Set<String> left = all.stream()
+                .flatMap(each -> each.originals().stream())
                 .map(Copies::stemOf)
                 .collect(Collectors.toSet());
         try {
