@@ -38,12 +38,14 @@ def until(condition: Callable[[], object], what: str) -> None:
 
 
 class Rig:
-    def __init__(self) -> None:
+    def __init__(self, java_options: str = "") -> None:
         self._scratch = tempfile.TemporaryDirectory(prefix="fedcat-readers-")
         self._children: list[subprocess.Popen[bytes]] = []
         self._numbers = itertools.count()
         self.dir = Path(self._scratch.name)
         self._env = {name: value for name, value in os.environ.items() if name not in ("FEDCAT_URL", "FEDCAT_SQL_URL")}
+        if java_options:
+            self._env["FEDCAT_JAVA_OPTS"] = f"{self._env.get('FEDCAT_JAVA_OPTS', '')} {java_options}"
         atexit.register(self._stop)
         printed = self.run("cluster", "up", "--dir", self.dir / "cluster", "--nodes", "1", "--heap", "256m")
         self._env.update(re.findall(r"^export (FEDCAT_URL)='?(.*?)'?$", printed, re.MULTILINE))
@@ -55,7 +57,8 @@ class Rig:
         self.url: str = re.findall(r"http://[\d.]+:\d+", printed_by_front.read_text())[0]
         until(lambda: urllib.request.urlopen(self.url + "/v1/config").read(), "the front did not start")
         self.catalog = fedcat.Client(self._env["FEDCAT_URL"], name="readers", timeout=60)
-        self.front = load_catalog("front", type="rest", uri=self.url, **{"header.fedcat-negative-zero": "allow"})
+        allowed = {f"header.fedcat-{each}": "allow" for each in ("negative-zero", "null-lists")}
+        self.front = load_catalog("front", type="rest", uri=self.url, **allowed)
         self.plain_uri = f"sqlite:///{self.dir}/plain.db"
         self.plain = SqlCatalog("plain", uri=self.plain_uri, warehouse=f"file://{self.dir}/plain")
         self.plain.create_namespace("plain")

@@ -123,7 +123,8 @@ def parts(value: Any, kind: Any) -> Iterator[str | None]:
 
 
 def main() -> None:
-    front = load_catalog("front", type="rest", **json.loads(sys.argv[1]), **{"header.fedcat-negative-zero": "allow"})
+    allowed = {f"header.fedcat-{each}": "allow" for each in ("negative-zero", "null-lists")}
+    front = load_catalog("front", type="rest", **json.loads(sys.argv[1]), **allowed)
     for line in sys.stdin.buffer:
         scan = json.loads(line)
         try:

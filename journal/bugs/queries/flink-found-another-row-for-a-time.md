@@ -4,12 +4,15 @@ Date: 2027-01-09. Area: queries. Status: open. Ids: engines/52.
 
 Found by an independent test of the clients and connectors.
 
-**How it showed.** Through the front, Flink answers `WHERE opens = TIME '01:02:03.5'` with the row of 01:02:03, and misses the right one. It does so
-on a plain Iceberg table too, but the front does not refuse it, and no page names it. That breaks P146.
+**How it showed.** Through the front, Flink answered `WHERE opens = TIME '01:02:03.5'` with the row of 01:02:03, and missed the right one. It does so on a plain Iceberg table too.
 
-**Cause.** Flink takes the column for a TIME(0), and the filter's constant loses its fraction. MisreadValues counts only times that are finer than
-milliseconds.
+**Cause.** Flink takes the column for a TIME(0), and the filter's constant loses its fraction. Iceberg's type has no precision that the front could change. `MisreadValues` counted only times finer than milliseconds.
 
-**Fix.** None yet.
+**Fix, in part.** Flink is refused a table in which a live time has any fraction. The notes and names of earlier files were made under the narrower rule, so new ones carry the mark `all`.
+The front reads the column of unmarked files, up to 256 MiB of them, and beyond that refuses Flink unread, so that no other engine waits. A merge encodes unmarked files again.
 
-**Test.** `harness/known-issues/engines/52-flink-finds-another-row-for-a-time.py`. In the control, the time is 01:02:04.
+**What remains.** If the table holds only whole seconds, that constant still finds 01:02:03. The front never sees the constant, so it could only refuse Flink every table with a time.
+
+**Test.** `FilesForStockEnginesTest`, and for what remains the script `engines/52`.
+
+**Cost.** Tables with milliseconds need the hint in Flink. A new front reads the footers of a table's unmarked files, if it has a time or a list of structs.

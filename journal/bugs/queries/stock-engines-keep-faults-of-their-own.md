@@ -1,14 +1,22 @@
 # Stock engines keep faults of their own behind the front
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: K13, engines/02, engines/05, engines/12, engines/15, K14, engines/16.
+Date: 2027-01-09. Area: queries. Status: open. Ids: engines/05, engines/12, engines/15, K14, engines/16.
 
 Found by independent tests of the engines.
 
-**How it showed.** PyIceberg reads a null list or map of structs as empty, lets a null pass `NOT IN`, and fails on an empty result with an inner UUID. Polars panics on a filter of a date inside a struct. With default settings, Spark answers from its first cut.
+**How it showed.** PyIceberg lets a null pass `NOT IN`, and fails on an empty result with an inner UUID. Polars panics on a filter of a date inside a struct. With default settings, Spark answers from its first cut.
 
-**Cause.** Each does so on a plain Iceberg table too.
+**Cause.** Each does so on a plain Iceberg table too. The scripts show that for the first three. Spark, with a Hadoop catalog, went on counting 0 rows after another catalog had inserted one.
 
-**What was tried.** No change was made, since no layout of the files is known to help. The front sees neither the filter nor the chosen columns, so a refusal would stop every query of such a table. For the null lists, the refusal of [-0.0](pyiceberg-lost-negative-zero.md) would work, but nothing yet finds the files that hold such a null. Spark reads `cache-enabled` before it contacts the front.
+**What was tried.**
+
+- **Planning PyIceberg's scans in the front.** `/v1/config` can turn on `rest-scan-planning-enabled`, and the front would then see each filter. A trial passed plans through PyIceberg 0.11.1's own code for such replies.
+  That code drops the bounds, and a filtered Polars query then failed with an `AttributeError`. Worse, the request names no snapshot, so the files could be of another cut than the loaded schema. The setting holds for a whole catalog.
+- **`NOT IN`** becomes Arrow's `~is_in`, which is true of a null whatever the file. A refusal would meet every table that has a null.
+- **Spark's cache.** A proxy put `cache-enabled=false` and `cache.expiration-interval-ms=0` in the defaults and overrides of `/v1/config`, in the reply's `config` and in the table's properties. Spark's second query still sent no request.
+  `SparkCatalog` reads only its own options, and sends neither, so a refusal cannot tell a sound installation from this one.
+- **Polars' panic** stayed with another name for the struct or its field in the file, another order, a further field, no metrics in the manifest, and no statistics in the file.
+- **The empty result** is made from the schema alone, by `schema_to_pyarrow(...).empty_table()`. Only another type for the field would avoid it.
 
 **Test.** The scripts of those ids in `harness/known-issues`.
 

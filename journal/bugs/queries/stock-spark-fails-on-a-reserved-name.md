@@ -7,7 +7,7 @@ Bug N201. Found by an independent test of the queries. It is still open.
 **How it showed.** Through the front, Spark 4.1.1 failed `SELECT *` on a table with a column `_file`, and said to rename the column. A filter on it failed with "multiple fields for name".
 So it did for `_pos`, `_spec_id`, `_partition`, `_deleted` and `_row_id`. Queries of the other columns, and `max` and `count` of that one, were right. No query gave a wrong answer.
 
-**Cause.** Iceberg's connector for Spark adds metadata columns of these names to every table, and refuses a scan that names a column of the table's own by one of them. It does so for any Iceberg table.
+**Cause.** Iceberg's connector for Spark adds metadata columns of these names to every table, and refuses a scan that names a column of the table's own by one of them. It does so on a plain table that Spark wrote itself, and `validateMetadataColumnReferences` has no setting.
 
 **Why it stays open.** The check runs in the engine, on the names in the schema. The front could only show the column under another name, or refuse the table. A request does not reliably say which engine
 sent it, so either would hit every engine, and also the queries that work today. `fedcat schema rename-column` is the way on, and producers keep their key.

@@ -6,9 +6,9 @@ Found by an independent test of the engines.
 
 **How it showed.** Through the front, that metadata table fails with an internal error for any table that has a row.
 
-**Cause.** Probably the manifests' statistics for the origin fields, which the exported schema lacks.
+**Cause.** Trino looks up the type of each bound in the current schema, which lacks the origin's fields. A plain table that Trino wrote fails too, once a column has been dropped.
 
-**What was tried.** No change was made. The front lists a store's manifests as they are, and would have to copy every one of them, for every caller.
+**What was tried.** No change was made. The front lists a store's manifests as they are, and would have to copy every one of them, for every query of Trino's, since its request does not name the metadata table.
 
 **Test.** The script `engines/13` in `harness/known-issues`.
 

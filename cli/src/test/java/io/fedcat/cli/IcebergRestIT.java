@@ -589,8 +589,11 @@ class IcebergRestIT {
 
         // The column is to be null in the attached rows, but an engine would find their ports under its id.
         create("attached.hidden", ", field_offset: 2, mapping: {id: '2', port: '1'}");
-        run("table attach-iceberg attached.hidden --absent port", theirs).text();
+        run("table attach-iceberg attached.hidden --absent port", IcebergTables.countPorts(dir.resolve("warehouse")))
+                .text();
         assertThat(rows("attached.hidden")).containsExactly("1 null", "2 null");
+        assertThat(files(load("attached.hidden").newScan().filter(Expressions.isNull("port"))))
+                .hasSize(2);
     }
 
     @Test

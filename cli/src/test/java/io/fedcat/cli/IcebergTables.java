@@ -12,13 +12,18 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
@@ -63,6 +68,24 @@ final class IcebergTables {
             Table table = catalog.loadTable(NAME);
             table.updateSchema().addColumn("status", Types.StringType.get()).commit();
             append(warehouse, table, "Tema", "3 AS number, 'late' AS status", "number: 2, status: 3");
+            return ((HasTableOperations) table).operations().current().metadataFileLocation();
+        }
+    }
+
+    /** Lists that table's files again, with the counts that say that no port is null. Returns the current metadata file. */
+    static String countPorts(Path warehouse) throws IOException {
+        try (JdbcCatalog catalog = catalog(warehouse)) {
+            Table table = catalog.loadTable(NAME);
+            Metrics counts = new Metrics(1L, null, Map.of(1, 1L), Map.of(1, 0L), null);
+            AppendFiles again = table.newAppend();
+            try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+                tasks.forEach(task -> again.appendFile(DataFiles.builder(table.spec())
+                        .copy(task.file())
+                        .withMetrics(counts)
+                        .build()));
+            }
+            table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+            again.commit();
             return ((HasTableOperations) table).operations().current().metadataFileLocation();
         }
     }

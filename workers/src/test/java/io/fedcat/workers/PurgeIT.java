@@ -9,14 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetMovePolicy;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TimeSpan;
+import io.fedcat.stores.FileInventory;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.iceberg.Dialect;
 import io.fedcat.stores.iceberg.SnapshotExporter;
@@ -38,16 +41,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The secret is the greatest value of its column, so every bound has it. Its bytes are searched for. */
 class PurgeIT extends OnOwnCatalog {
     private static final String SECRET = "zQ7xK9wJ";
+    private static final Dialect PYTHON = new Dialect(true, false, true, false, true, Set.of());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -94,15 +100,35 @@ class PurgeIT extends OnOwnCatalog {
         insert(SECRET, 2);
         shipments.alter(new SchemaEdit.Add("remark", ColumnType.parse("string")));
         Table table = shipments.table();
-        new SnapshotExporter(shipments.stores(), new Dialect(true, false, true, false, true)).export(table);
+        new SnapshotExporter(shipments.stores(), PYTHON).export(table);
         assertThat(holders(FILES, "/renumbered/")).hasSize(2);
 
-        shipments.stores().files(table, table.source(FILES)).inventory().deleteCopiesOfDeletedFiles();
+        FileInventory inventory =
+                shipments.stores().files(table, table.source(FILES)).inventory();
+        inventory.deleteCopiesOfDeletedFiles(List.of(inventory));
         assertThat(holders(FILES, "/renumbered/")).hasSize(2);
         delete(2);
 
         assertThat(purge().stuck()).isEmpty();
         assertThat(holders(FILES, "")).isEmpty();
+    }
+
+    @Test
+    void theCopiesOfASecondFileStoresLiveFilesStay(@TempDir Path second) throws IOException {
+        shipments.commit(new AttachSource(
+                shipments.name(), shipments.table().schema().id(), SourceSpec.files("second", second.toString())));
+        shipments.ingest(ROWS, 1);
+        shipments.correct(Shipments.setStatus(0, SECRET));
+        shipments.move(ROWS, "second");
+        insert("plain", 7);
+        delete(7);
+        shipments.alter(new SchemaEdit.Add("remark", ColumnType.parse("string")));
+        new SnapshotExporter(shipments.stores(), PYTHON).export(shipments.table());
+        var copies = holders(FILES, "/renumbered/.*parquet");
+        assertThat(copies).isNotEmpty();
+
+        assertThat(purge().stuck()).isEmpty();
+        assertThat(holders(FILES, "/renumbered/.*parquet")).isEqualTo(copies);
     }
 
     @Test

@@ -178,7 +178,7 @@ public interface FileStore extends Store {
 
     /**
      * Like {@link #compact}, but writes again one file of an earlier release, in which stock engines would lose rows, or
-     * one from before a decimal was widened.
+     * one from before a field was added or widened.
      *
      * @return empty if there is no such file
      */

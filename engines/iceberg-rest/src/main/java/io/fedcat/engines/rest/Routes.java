@@ -7,6 +7,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.stores.iceberg.Dialect;
+import io.fedcat.stores.iceberg.PyIcebergFault;
 import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
@@ -19,10 +20,13 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.net.HostAndPort;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.Endpoint;
@@ -116,7 +120,7 @@ final class Routes implements Handler<HttpServerRequest> {
         }
         String namespace = names.group("namespace");
         String table = names.group("table");
-        boolean allowsNegativeZero = "allow".equalsIgnoreCase(request.getHeader(SnapshotExporter.NEGATIVE_ZERO_HEADER));
+        boolean allowsNegativeZero = allows(request, SnapshotExporter.NEGATIVE_ZERO_HEADER);
         Dialect dialect = dialectOf(request);
         return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
             if (namespace == null) {
@@ -148,7 +152,15 @@ final class Routes implements Handler<HttpServerRequest> {
                     "expected the header %s to be 2 or 3; found '%s'", FORMAT_HEADER, format);
         }
         boolean isPython = agent.contains("PyIceberg");
-        return new Dialect(isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython, !isPython);
+        Set<PyIcebergFault> allowed = Stream.of(PyIcebergFault.values())
+                .filter(fault -> isPython && allows(request, fault.header()))
+                .collect(Collectors.toUnmodifiableSet());
+        return new Dialect(
+                isPython, isOldJava, format == null ? isRecent : format.equals("3"), isPython, !isPython, allowed);
+    }
+
+    private static boolean allows(HttpServerRequest request, String header) {
+        return "allow".equalsIgnoreCase(request.getHeader(header));
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */

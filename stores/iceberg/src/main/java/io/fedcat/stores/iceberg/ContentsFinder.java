@@ -16,7 +16,6 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
-import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.ConvertedCopy;
 import io.fedcat.stores.iceberg.parquet.Copy;
 import io.fedcat.stores.iceberg.parquet.Copy.Stored;
@@ -24,6 +23,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Looks up the files of a cut in all its stores, checks some of them, and writes those that are missing. It serves one table. */
 final class ContentsFinder {
@@ -85,10 +86,12 @@ final class ContentsFinder {
         List<ExportedManifest> manifests = new ArrayList<>();
         List<ServedManifest> served = new ArrayList<>();
         List<Misread> misread = new ArrayList<>();
+        boolean listsOldFiles = false;
         for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
             manifests.addAll(stored.manifests());
             served.addAll(stored.served());
             misread.addAll(stored.misread());
+            listsOldFiles |= stored.listsOldFiles();
         }
         Map<String, String> copies = new HashMap<>();
         manifests.addAll(copiesOf(served, store, table.schema().id(), copies));
@@ -100,11 +103,26 @@ final class ContentsFinder {
                         fitting.files().stream(), misfits.stream().map(MisfitFile::file))
                 .toList();
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
-        misread.addAll(convertedValues.in(store.io(), convertedAmong(served, copies), FileField.of(columns)));
-        Map<String, CachedFile> present =
-                forPython ? presentCopiesOf(fitting.files(), table, store, columns) : Map.of();
-        SnapshotContents.Base base =
-                new SnapshotContents.Base(table, began, store, columns, schema, manifests, copies, present, misfits);
+        List<FileField> fields = FileField.of(columns).subList(0, columns.size());
+        Map<CachedFile, ConvertedCopy> old =
+                forPython ? outdatedAmong(fitting.files(), table.schema().id(), store, fields) : Map.of();
+        boolean areTooLarge = !old.isEmpty()
+                && old.keySet().stream().mapToLong(CachedFile::bytes).sum() >= mostCopiedBytesOf(table);
+        Map<String, CachedFile> present = old.isEmpty() || areTooLarge
+                ? Map.of()
+                : presentCopiesOf(old, table.schema().id(), store);
+        misread.addAll(convertedValues.in(store.io(), convertedAmong(served, copies, present.values()), fields));
+        SnapshotContents.Base base = new SnapshotContents.Base(
+                table,
+                began,
+                store,
+                columns,
+                schema,
+                manifests,
+                copies,
+                present,
+                misfits,
+                listsOldFiles || areTooLarge);
         if (base.age().compareTo(SLOW) > 0) {
             LOG.log(
                     System.Logger.Level.INFO,
@@ -117,31 +135,29 @@ final class ContentsFinder {
                                     cached.size()));
         }
         Masks masks = Masks.of(stores, table, base, fitting);
+        Map<String, RoaringBitmap> dead = masks.all();
+        present.forEach(
+                (path, copy) -> Optional.ofNullable(dead.get(path)).ifPresent(mask -> dead.put(copy.path(), mask)));
         List<Misread> shown = live.among(
-                misread,
-                store.io(),
-                path -> Optional.of(path)
-                        .filter(own -> own.startsWith(store.layout().home() + "/"))
-                        .map(own -> masks.all().get(copies.getOrDefault(own, own))));
+                misread, path -> Optional.ofNullable(dead.get(copies.getOrDefault(path, path))), mostCopiedBytes);
         return new SnapshotContents(table, base, fitting, List.of(), masks, shown);
     }
 
-    /** Only the copies of attached files have their inner fields under the table's ids. */
+    /** Only its copy has an attached file's inner fields under the table's ids, and a null for a field that the original lacks. */
     private static Map<String, Supplier<List<String>>> convertedAmong(
-            List<ServedManifest> served, Map<String, String> paths) {
-        return served.stream()
+            List<ServedManifest> served, Map<String, String> paths, Collection<CachedFile> ofCached) {
+        Stream<String> ofStored = served.stream()
                 .flatMap(manifest -> manifest.copies().entrySet().stream())
-                .filter(copy -> copy.getValue() instanceof ConvertedCopy converted
-                        && converted.source() instanceof AttachedFileIO)
-                .map(copy -> Objects.requireNonNull(paths.get(copy.getKey())))
+                .filter(copy -> copy.getValue() instanceof ConvertedCopy)
+                .map(copy -> Objects.requireNonNull(paths.get(copy.getKey())));
+        return Stream.concat(ofStored, ofCached.stream().map(CachedFile::path))
                 .distinct()
                 .collect(Collectors.toMap(path -> path, path -> () -> List.of(path)));
     }
 
-    /** By their paths, what to list for the cached files that were written under an earlier schema, unless those are too large. */
-    private Map<String, CachedFile> presentCopiesOf(
-            List<CachedFile> files, Table table, IcebergStore store, Projection columns) {
-        long schemaId = table.schema().id();
+    /** The cached files that were written under an earlier schema and need a copy. */
+    private Map<CachedFile, ConvertedCopy> outdatedAmong(
+            List<CachedFile> files, long schemaId, IcebergStore store, List<FileField> fields) {
         List<CachedFile> earlier = files.stream()
                 .filter(file -> store.cache().versionOf(file.name()) < schemaId)
                 .toList();
@@ -150,14 +166,16 @@ final class ContentsFinder {
             outdatedUnderSchema = schemaId;
         }
         outdated.keySet().retainAll(earlier.stream().map(CachedFile::path).collect(Collectors.toSet()));
-        if (earlier.isEmpty() || earlier.stream().mapToLong(CachedFile::bytes).sum() >= mostCopiedBytesOf(table)) {
-            return Map.of();
-        }
-        List<FileField> fields = FileField.of(columns).subList(0, columns.size());
-        Map<CachedFile, Copy> wanted = new LinkedHashMap<>();
+        Map<CachedFile, ConvertedCopy> wanted = new LinkedHashMap<>();
         earlier.forEach(file -> outdated.computeIfAbsent(
                         file.path(), path -> ConvertedCopy.ifOutdated(store.io(), file.listed(), fields))
                 .ifPresent(copy -> wanted.put(file, copy)));
+        return wanted;
+    }
+
+    /** What to list for those, by their paths. */
+    private Map<String, CachedFile> presentCopiesOf(
+            Map<CachedFile, ConvertedCopy> wanted, long schemaId, IcebergStore store) {
         Map<UUID, Stored> stored = cachedCopies.of(
                 List.copyOf(wanted.values()), store.icebergCache().listRenumbered(schemaId), store, schemaId);
         Map<String, CachedFile> copies = new HashMap<>();

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.iceberg.parquet.FileField;
+import java.util.Set;
 
 /**
  * What a caller needs that others should not have to wait for. Each dialect has snapshots of its own.
@@ -11,12 +12,14 @@ import io.fedcat.stores.iceberg.parquet.FileField;
  * @param readsDeletionVectors whether it is known to read Iceberg's format 3. Others get dead rows as position deletes, in format 2.
  * @param mayLackSnappy its snapshots have only {@link ZstandardManifests}
  * @param readsSharedDeletes whether one file of {@link PositionDeletes} may name several data files. Polars fails on that.
+ * @param allowed those for which it is not to be refused
  */
 public record Dialect(
         boolean isPython,
         boolean readsOnlyPlainVectors,
         boolean readsDeletionVectors,
         boolean mayLackSnappy,
-        boolean readsSharedDeletes) {
-    public static final Dialect USUAL = new Dialect(false, false, true, false, true);
+        boolean readsSharedDeletes,
+        Set<PyIcebergFault> allowed) {
+    public static final Dialect USUAL = new Dialect(false, false, true, false, true, Set.of());
 }

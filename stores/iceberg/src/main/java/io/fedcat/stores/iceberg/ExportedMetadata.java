@@ -7,12 +7,15 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -46,8 +49,6 @@ final class ExportedMetadata {
     /** PyIceberg parses this only when it reads a file by itself, which Polars does not have it do. It shows both ends of the text. */
     private static final String PYICEBERG_OPTION = TableProperties.DEFAULT_NAME_MAPPING;
 
-    private static final List<String> FOR_NEGATIVE_ZERO = List.of(TRINO_OPTION, PYICEBERG_OPTION);
-
     /** An engine's own error says only that it could not decompress a page, so this property says why. */
     private static final String MISFIT_PROPERTY = "fedcat.misfit";
 
@@ -72,6 +73,10 @@ final class ExportedMetadata {
         Table table = contents.table();
         SnapshotContents.Base base = contents.base();
         Map<String, String> properties = properties(table, dialect, contents.misread(), base.misfits());
+        faultsOf(contents)
+                .filter(fault -> dialect.isPython() && !dialect.allowed().contains(fault))
+                .findFirst()
+                .ifPresent(fault -> properties.put(PYICEBERG_OPTION, fault.message()));
         if (SMALL_SPLITS) {
             properties.putAll(splitting(
                     manifests.stream().mapToLong(ExportedManifest::bytes).sum()));
@@ -87,12 +92,12 @@ final class ExportedMetadata {
     }
 
     static TableMetadata allowingNegativeZero(TableMetadata exported) {
-        if (FOR_NEGATIVE_ZERO.stream().noneMatch(exported.properties()::containsKey)) {
+        if (!exported.properties().containsKey(TRINO_OPTION)) {
             return exported;
         }
         // Parsed and not built, since a builder would stamp each result with another time.
         ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(exported), node -> (ObjectNode) node);
-        ((ObjectNode) json.get("properties")).remove(FOR_NEGATIVE_ZERO);
+        ((ObjectNode) json.get("properties")).remove(TRINO_OPTION);
         return TableMetadataParser.fromJson(
                 exported.metadataFileLocation().replaceFirst("\\.metadata\\.json$", ".negative-zero$0"), json);
     }
@@ -124,13 +129,14 @@ final class ExportedMetadata {
             properties.put(
                     MISFIT_PROPERTY, String.valueOf(misfits.get(0).misfit().getMessage()));
         }
-        if (!misread.isEmpty()) {
-            properties.put(
-                    FLINK_OPTION,
-                    ("(fedcat refuses Flink, because %s. For a query that does not depend on such values, add the hint"
-                                    + " OPTIONS('split-lookback'='10'). See docs/iceberg-rest.md)")
-                            .formatted(misread.get(0).describe()));
-        }
+        misread.stream()
+                .filter(each -> each.field().type().kind() != ColumnType.Kind.NESTED)
+                .findFirst()
+                .ifPresent(scalar -> properties.put(
+                        FLINK_OPTION,
+                        ("(fedcat refuses Flink, because %s. For a query that does not depend on such values, add the hint"
+                                        + " OPTIONS('split-lookback'='10'). See docs/iceberg-rest.md)")
+                                .formatted(scalar.describe())));
         misread.stream()
                 .map(Misread::field)
                 .filter(field -> field.type().kind() == ColumnType.Kind.FLOAT)
@@ -141,13 +147,16 @@ final class ExportedMetadata {
                                         + " Widen the column to double. Or, if no query puts it in either, set"
                                         + " iceberg.rest-catalog.http-headers=%s:allow. See docs/iceberg-rest.md)")
                                 .formatted(field.name(), SnapshotExporter.NEGATIVE_ZERO_HEADER)));
-        if (dialect.isPython()
-                && misread.stream().anyMatch(each -> each.field().type().kind() != ColumnType.Kind.TIME)) {
-            properties.put(
-                    PYICEBERG_OPTION,
-                    "fedcat refuses -0.0 to PyIceberg, which loses it in IN lists: docs/iceberg-rest.md");
-        }
         return properties;
+    }
+
+    private static Stream<PyIcebergFault> faultsOf(SnapshotContents contents) {
+        List<FileField> fields = contents.misread().stream().map(Misread::field).toList();
+        return Stream.of(PyIcebergFault.values()).filter(fault -> switch (fault) {
+            case NEGATIVE_ZERO -> fields.stream().anyMatch(MisreadValues::isFloating);
+            case NULL_LISTS -> fields.stream().anyMatch(field -> field.type().kind() == ColumnType.Kind.NESTED);
+            case OLD_FILES -> contents.base().listsOldFiles();
+        });
     }
 
     /** It is an overwrite with no parent, so that no streaming reader takes it for the rows added since another snapshot. */

@@ -8,6 +8,7 @@ import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisfitFileException;
+import io.fedcat.stores.iceberg.parquet.MisreadRows;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,9 +37,13 @@ final class ExportedSource {
      * @param manifests those that are listed as they are
      * @param served what is listed in place of the others
      * @param misread values of the files that only some engines get wrong
+     * @param listsOldFiles see {@link SnapshotContents.Base#listsOldFiles}
      */
     record Export(
-            List<ExportedManifest> manifests, List<ServedManifest> served, List<MisreadValueFinder.Misread> misread) {}
+            List<ExportedManifest> manifests,
+            List<ServedManifest> served,
+            List<MisreadValueFinder.Misread> misread,
+            boolean listsOldFiles) {}
 
     private record Size(long rows, long bytes) {}
 
@@ -54,6 +59,7 @@ final class ExportedSource {
     private final Map<String, Optional<ServedManifest>> served = new HashMap<>();
     private final AttachedFiles attachedFiles;
     private final FooterScrubber footers;
+    private final MisreadFiles outdated;
     private MisreadFiles misread;
     private MisreadValueFinder values = new MisreadValueFinder();
     private Serving serving = new Serving(List.of(), Map.of(), Map.of(), false, false, false);
@@ -73,6 +79,7 @@ final class ExportedSource {
         this.io = io;
         this.layout = store.layout();
         this.footers = new FooterScrubber(io, layout);
+        this.outdated = new MisreadFiles(layout, true);
         this.misread = new MisreadFiles(layout);
         this.attachedFiles = store.attachedFiles();
     }
@@ -137,7 +144,8 @@ final class ExportedSource {
         // No attached file has a column that was added beside it, and so adding one has no footer read again.
         List<FileField> fields = all.stream()
                 .filter(field -> isAttached()
-                        ? field.id() <= Source.LAST_OWNER_FIELD || (isSmall && forPython)
+                        ? field.id() <= Source.LAST_OWNER_FIELD
+                                || (isSmall && forPython && !MisreadRows.isListOfStructs(field.type()))
                         : mayBeMisread(field, written))
                 .toList();
 
@@ -175,7 +183,24 @@ final class ExportedSource {
             served.computeIfAbsent(pathOf(manifest), unknown -> inPlaceOf(manifest, attached))
                     .ifPresentOrElse(replaced::add, () -> unchanged.add(manifest.entry()));
         }
-        return new Export(unchanged, replaced, misreadValues);
+        boolean listsOldFiles = forPython
+                && !serving.isSmall()
+                && !manifests.isEmpty()
+                && hasOldFiles(columns, manifests, replaced, written);
+        return new Export(unchanged, replaced, misreadValues, listsOldFiles);
+    }
+
+    private boolean hasOldFiles(
+            List<FileField> columns, List<Checked> manifests, List<ServedManifest> replaced, List<Schema> written) {
+        if (isAttached()) {
+            List<FileField> absent = columns.stream()
+                    .filter(column -> !serving.fields().contains(column))
+                    .toList();
+            return !FileField.filterableIn(absent).isEmpty()
+                    || replaced.stream().anyMatch(ServedManifest::listsOldFiles);
+        }
+        return outdated.first(io, manifests.stream().map(Checked::listing).toList(), columns, written, true)
+                .isPresent();
     }
 
     /** Empty for a manifest that may be listed as it is. */
@@ -312,7 +337,8 @@ final class ExportedSource {
     private static NotExportableException misleadingIds(String source, FileField own, FileField exported) {
         return new NotExportableException(
                 ("expected the column '%s' to have one field id in all file stores, as an Iceberg snapshot needs; found %s in"
-                                + " '%s', and %s in the table's own file store. Read this table with fedcat's plugins, or"
+                                + " '%s', and %s in the table's own file store. The front copies attached files for that only up to"
+                                + " -Dfedcat.front.copied-mib. Raise that, read this table with fedcat's plugins, or"
                                 + " see \"Attached tables\" in docs/iceberg-rest.md")
                         .formatted(own.name(), own.id(), source, exported.id()));
     }

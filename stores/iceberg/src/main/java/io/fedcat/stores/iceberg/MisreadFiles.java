@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.Misreadings;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.FileIO;
@@ -18,20 +20,26 @@ import org.apache.iceberg.types.Type.TypeID;
 final class MisreadFiles {
     record Misread(DataFile file, String reason) {}
 
+    /** @param mayBeOutdated unless its entry and the schemas rule that out */
+    private record Entry(DataFile file, boolean mayBeOutdated) {}
+
     private final Layout layout;
-    private final boolean withNarrowerDecimals;
+    private final boolean withOutdated;
     private List<FileField> judgedFields = List.of();
 
     /** By manifest, the files that are known to be sound. A fold lists the same files in another manifest. */
     private final Map<String, Set<String>> sound = new HashMap<>();
 
+    /** By manifest, one of its files that is not. */
+    private final Map<String, Misread> unsound = new HashMap<>();
+
     MisreadFiles(Layout layout) {
         this(layout, false);
     }
 
-    /** @param withNarrowerDecimals whether to find also the files on which Polars fails, which loses no rows */
-    MisreadFiles(Layout layout, boolean withNarrowerDecimals) {
-        this.withNarrowerDecimals = withNarrowerDecimals;
+    /** @param withOutdated whether to find also the files from before a field was added or widened, which PyIceberg and Polars misread */
+    MisreadFiles(Layout layout, boolean withOutdated) {
+        this.withOutdated = withOutdated;
         this.layout = layout;
     }
 
@@ -44,33 +52,63 @@ final class MisreadFiles {
         List<FileField> fields = columns.stream()
                 .filter(field -> Misreadings.canOccurIn(field.type().kind(), !own || wasInt(field, written)))
                 .toList();
-        if (!fields.equals(judgedFields)) {
-            judgedFields = fields;
+        List<FileField> required = withOutdated ? FileField.filterableIn(columns) : List.of();
+        List<FileField> judged =
+                Stream.concat(fields.stream(), required.stream()).toList();
+        if (!judged.equals(judgedFields)) {
+            judgedFields = judged;
             sound.clear();
+            unsound.clear();
         }
-        for (Listing listing : fields.isEmpty() ? List.<Listing>of() : listings) {
+        Set<String> manifests = listings.stream().map(MisreadFiles::pathOf).collect(Collectors.toSet());
+        unsound.keySet().retainAll(manifests);
+        if (!unsound.isEmpty()) {
+            return unsound.values().stream().findAny();
+        }
+        boolean wasWidened = required.stream().anyMatch(field -> hadAnotherType(field, written));
+        for (Listing listing : judged.isEmpty() ? List.<Listing>of() : listings) {
             if (sound.containsKey(pathOf(listing))) {
                 continue;
             }
-            List<DataFile> files = listing.bareFiles(DataFile::copyWithoutStats);
-            Optional<Misread> found = files.parallelStream()
-                    .filter(file -> sound.values().stream().noneMatch(known -> known.contains(file.location())))
-                    .flatMap(file -> reasonIn(io.newInputFile(layout.resolve(file.location())), fields, own)
-                            .map(reason -> new Misread(file, reason))
-                            .stream())
+            List<Entry> entries = required.isEmpty()
+                    ? listing.bareFiles(file -> new Entry(file.copyWithoutStats(), false))
+                    : listing.files(file -> new Entry(file.copyWithoutStats(), wasWidened || !counts(file, required)));
+            Optional<Misread> found = entries.parallelStream()
+                    .filter(entry -> sound.values().stream()
+                            .noneMatch(known -> known.contains(entry.file().location())))
+                    .flatMap(entry ->
+                            reasonIn(io, entry, fields, required, own)
+                                    .map(reason -> new Misread(entry.file(), reason))
+                                    .stream())
                     .findAny();
             if (found.isPresent()) {
+                unsound.put(pathOf(listing), found.get());
                 return found;
             }
-            sound.put(pathOf(listing), files.stream().map(DataFile::location).collect(Collectors.toSet()));
+            sound.put(
+                    pathOf(listing),
+                    entries.stream().map(entry -> entry.file().location()).collect(Collectors.toSet()));
         }
-        sound.keySet().retainAll(listings.stream().map(MisreadFiles::pathOf).collect(Collectors.toSet()));
+        sound.keySet().retainAll(manifests);
         return Optional.empty();
     }
 
-    private Optional<String> reasonIn(InputFile file, List<FileField> fields, boolean own) {
-        return Misreadings.in(file, fields, own)
-                .or(() -> withNarrowerDecimals ? Misreadings.narrowerDecimalIn(file, fields) : Optional.empty());
+    private Optional<String> reasonIn(
+            FileIO io, Entry entry, List<FileField> fields, List<FileField> required, boolean own) {
+        InputFile file = io.newInputFile(layout.resolve(entry.file().location()));
+        return (fields.isEmpty() ? Optional.<String>empty() : Misreadings.in(file, fields, own))
+                .or(() -> entry.mayBeOutdated() ? Misreadings.outdatedIn(file, required) : Optional.empty());
+    }
+
+    private static boolean counts(DataFile file, List<FileField> fields) {
+        Map<Integer, Long> nulls = file.nullValueCounts();
+        return nulls != null && fields.stream().allMatch(field -> nulls.containsKey(field.id()));
+    }
+
+    private static boolean hadAnotherType(FileField field, List<Schema> written) {
+        return written.stream()
+                .map(schema -> schema.findType(field.id()))
+                .anyMatch(type -> type != null && !type.equals(IcebergTypes.of(field.type())));
     }
 
     static boolean wasInt(FileField field, List<Schema> written) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toConcurrentMap;
 
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.MisreadRows;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import io.fedcat.stores.iceberg.parquet.MisreadValues.Found;
 import java.util.HashMap;
@@ -13,13 +14,27 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Finds {@link MisreadValues} in the files of successive snapshots, and looks at a file once for as long as it is listed. */
 final class MisreadValueFinder {
-    /** @param field under its present name */
-    record Misread(FileField field, Found found) {
+    /**
+     * @param field under its present name
+     * @param io which opens the file
+     */
+    record Misread(FileField field, Found found, FileIO io) {
         String describe() {
-            return "'%s' has %s".formatted(field.name(), MisreadValues.describe(field));
+            return "'%s' %s %s"
+                    .formatted(field.name(), isCertain() ? "has" : "may have", MisreadValues.describe(field));
+        }
+
+        boolean isCertain() {
+            return found.unreadBytes() == 0;
+        }
+
+        /** It reads the column. */
+        RoaringBitmap rows() {
+            return MisreadRows.in(io, found.file(), field);
         }
     }
 
@@ -36,9 +51,7 @@ final class MisreadValueFinder {
 
     /** @param groups lists of files, such as manifests, each under a name that no other list will ever have */
     List<Misread> in(FileIO io, Map<String, Supplier<List<String>>> groups, List<FileField> columns) {
-        List<FileField> fields = FileField.scalarsOf(columns).stream()
-                .filter(MisreadValues::canOccurIn)
-                .toList();
+        List<FileField> fields = MisreadValues.suspectsAmong(columns);
         List<Integer> ids = fields.stream().map(FileField::id).toList();
         if (!ids.equals(judgedFields)) {
             judgedFields = ids;
@@ -55,24 +68,16 @@ final class MisreadValueFinder {
         known.keySet().retainAll(groups.keySet());
         return known.values().stream()
                 .flatMap(group -> group.found().stream())
-                .map(found -> new Misread(fields.get(ids.indexOf(found.field())), found))
+                .map(found -> new Misread(fields.get(ids.indexOf(found.field())), found, io))
                 .toList();
     }
 
     private Group judge(FileIO io, List<String> files, List<FileField> fields) {
         Map<String, List<Found>> byFile = files.parallelStream()
-                .filter(file -> !MisreadValues.isRuledOutBy(file))
+                .filter(file -> !MisreadValues.isRuledOutBy(file, fields))
                 .distinct()
                 .collect(toConcurrentMap(Function.identity(), file -> judge(io, file, fields)));
-        // So many of each kind refuse a reader in any case.
-        Map<List<Object>, Integer> kinds = new HashMap<>();
-        return new Group(
-                byFile,
-                byFile.values().stream()
-                        .flatMap(List::stream)
-                        .filter(found -> kinds.merge(List.of(found.field(), found.hidesRows()), 1, Integer::sum)
-                                <= LiveMisreads.MOST_FILES + 1)
-                        .toList());
+        return new Group(byFile, byFile.values().stream().flatMap(List::stream).toList());
     }
 
     /** A fold lists the same files in another manifest. */

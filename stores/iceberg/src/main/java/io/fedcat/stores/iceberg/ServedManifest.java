@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param copies of those of its files that stock engines would misread, by their locations in the manifest
  * @param unbounded by the same, the fields for which it has bounds or counts that could hide rows
  * @param spellings the locations in the manifest that differ from the paths by which fedcat knows their files, by those paths
+ * @param listsOldFiles whether an attached file that lacks a field, or has it in a narrower type, is not converted
  */
 record ServedManifest(
         Listing listing,
@@ -45,7 +47,8 @@ record ServedManifest(
         List<FileField> fields,
         SortedMap<String, Copy> copies,
         SortedMap<String, Set<Integer>> unbounded,
-        Map<String, String> spellings) {
+        Map<String, String> spellings,
+        boolean listsOldFiles) {
 
     /**
      * Empty if one of fedcat's own may be listed as it is.
@@ -85,7 +88,8 @@ record ServedManifest(
                         fields,
                         new TreeMap<>(copies),
                         new TreeMap<>(),
-                        copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed))));
+                        copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed)),
+                        false));
     }
 
     /**
@@ -99,6 +103,7 @@ record ServedManifest(
         Map<String, Copy> copies = new ConcurrentHashMap<>();
         Map<String, Set<Integer>> unbounded = new ConcurrentHashMap<>();
         Map<String, String> spellings = new ConcurrentHashMap<>();
+        AtomicBoolean listsOldFiles = new AtomicBoolean();
         listing.wholeFiles().parallelStream().forEach(listed -> {
             if (!layout.resolve(listed.location()).equals(listed.location())) {
                 spellings.put(layout.resolve(listed.location()), listed.location());
@@ -110,6 +115,9 @@ record ServedManifest(
                     .collect(Collectors.toMap(field -> field, field -> NaNs.in(io, file, listed, field)));
             boolean converts =
                     serving.converts(file) || (serving.isSmall() && floats.containsValue(NaNs.HIDDEN_BY_FOOTER));
+            if (!converts && file.footer().isOutdated()) {
+                listsOldFiles.set(true);
+            }
             if (converts) {
                 copies.put(listed.location(), ConvertedCopy.of(io, file, serving.allIds()));
             } else if (file.footer().differs()
@@ -131,7 +139,13 @@ record ServedManifest(
             }
         });
         return new ServedManifest(
-                listing, entry, io.fields(), new TreeMap<>(copies), new TreeMap<>(unbounded), spellings);
+                listing,
+                entry,
+                io.fields(),
+                new TreeMap<>(copies),
+                new TreeMap<>(unbounded),
+                spellings,
+                listsOldFiles.get());
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {

@@ -35,6 +35,7 @@ record SnapshotContents(
      * @param manifests of all file stores
      * @param copies the paths that they list in place of some data files' own
      * @param cachedCopies what is listed in place of the cached files at some paths
+     * @param listsOldFiles whether a Python caller gets files that lack a field, or have it in a narrower type, as too large to be copied
      */
     record Base(
             Table table,
@@ -45,9 +46,20 @@ record SnapshotContents(
             List<ExportedManifest> manifests,
             Map<String, String> copies,
             Map<String, CachedFile> cachedCopies,
-            List<MisfitFile> misfits) {
+            List<MisfitFile> misfits,
+            boolean listsOldFiles) {
         Base with(Table withMoreFiles, List<ExportedManifest> all) {
-            return new Base(withMoreFiles, foundAtNanos, store, columns, schema, all, copies, cachedCopies, misfits);
+            return new Base(
+                    withMoreFiles,
+                    foundAtNanos,
+                    store,
+                    columns,
+                    schema,
+                    all,
+                    copies,
+                    cachedCopies,
+                    misfits,
+                    listsOldFiles);
         }
 
         Duration age() {
@@ -101,8 +113,11 @@ record SnapshotContents(
                 extended,
                 allWritten,
                 masks.withNoNewDeaths(stores, later, extended),
-                Stream.of(misread, found, edited.misread())
-                        .flatMap(List::stream)
+                Stream.concat(
+                                misread.stream(),
+                                Stream.concat(found.stream(), edited.misread().stream())
+                                        .filter(each ->
+                                                each.isCertain() || !each.rows().isEmpty()))
                         .toList());
     }
 

@@ -23,8 +23,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalTime;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What our writer puts into a file for the sake of engines that know nothing of fedcat. */
 class FilesForStockEnginesTest {
@@ -47,9 +51,29 @@ class FilesForStockEnginesTest {
     void theFieldsWithValuesThatFlinkMisreadsAreKnown() {
         LocalTime inMillis = LocalTime.parse("12:00:00.001");
 
-        assertThat(misread(write(0.0f, 0.0, inMillis))).isEmpty();
-        assertThat(misread(write(-0.0f, -1.0, inMillis))).containsExactly(3);
+        assertThat(misread(write(0.0f, 0.0, LocalTime.NOON))).isEmpty();
+        assertThat(misread(write(-0.0f, -1.0, inMillis))).containsExactly(3, 5);
         assertThat(misread(write(-1.0f, -0.0, inMillis.plusNanos(1000)))).containsExactly(4, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"01:02:03.5, 9999, 1", "01:02:03, 9999, 0", "01:02:03, 9, 1"})
+    void anEarlierReleasesNoteAndNameDoNotSpeakForTimes(String time, long mostReadBytes, int refusals)
+            throws SQLException {
+        List<FileField> clock = fields().subList(4, 5);
+        String file = dir.resolve("earlier.parquet").toString();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = duckDb.createStatement()) {
+            sql.execute(
+                    "COPY (SELECT TIME '%s' clock) TO '%s' (FIELD_IDS {clock: 5}, KV_METADATA {'fedcat.fields-with-misread-values': ''})"
+                            .formatted(time, file));
+        }
+        var found = new MisreadValueFinder().in(new LocalFileIO(), Map.of(file, () -> List.of(file)), clock);
+
+        assertThat(new LiveMisreads().among(found, path -> Optional.empty(), mostReadBytes))
+                .hasSize(refusals);
+        assertThat(MisreadValues.isRuledOutBy("t1-a.plain.crc32c-9-00000000.parquet", clock))
+                .isFalse();
     }
 
     private List<FileField> fields() {

@@ -37,11 +37,13 @@ public record ConvertedCopy(
                 digest);
     }
 
-    /** For one of fedcat's own files. It is empty if that has each of these fields in its very type.  */
-    public static Optional<ConvertedCopy> ifOutdated(
-            FileIO io, io.fedcat.stores.DataFile file, List<FileField> fields) {
+    /** For one of fedcat's own files. It is empty if that has each of these fields in its very type. A list of structs that it lacks stays out, since only then does PyIceberg read it as null. */
+    public static Optional<ConvertedCopy> ifOutdated(FileIO io, io.fedcat.stores.DataFile file, List<FileField> all) {
         Map<Integer, ColumnType> stored = OwnFooter.of(io.newInputFile(file.path(), file.bytes())).columns().stream()
                 .collect(Collectors.toMap(FileField::id, FileField::type));
+        List<FileField> fields = all.stream()
+                .filter(field -> stored.containsKey(field.id()) || !MisreadRows.isListOfStructs(field.type()))
+                .toList();
         return fields.stream().allMatch(field -> field.type().equals(stored.get(field.id())))
                 ? Optional.empty()
                 : Optional.of(new ConvertedCopy(

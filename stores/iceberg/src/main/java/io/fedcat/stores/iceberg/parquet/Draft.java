@@ -55,6 +55,7 @@ public final class Draft implements AutoCloseable {
 
     private final List<FileField> fields;
     private final List<Leaf> leaves;
+    private final List<FileField> suspects;
     private final Set<Integer> unreadable;
     private final String location;
     private final Spool spool;
@@ -82,6 +83,7 @@ public final class Draft implements AutoCloseable {
     public Draft(FileIO io, List<FileField> fields, String location, Set<Integer> unreadable) {
         this.fields = fields;
         this.leaves = Leaf.of(fields);
+        this.suspects = MisreadValues.suspectsAmong(fields);
         this.unreadable = unreadable;
         this.location = location;
         this.spool = new Spool(io, location);
@@ -101,6 +103,11 @@ public final class Draft implements AutoCloseable {
             endGroup();
         }
         Batch whole = batch.columns().size() < fields.size() ? batch.withOriginColumns() : batch;
+        for (int column = 0; column < fields.size(); column++) {
+            if (MisreadRows.hasNullList(whole.column(column), 0, whole.size())) {
+                withMisreadValues.add(fields.get(column));
+            }
+        }
         waiting.add(whole);
         waitingRows += whole.size();
         waitingBytes += whole.heapBytes() + (long) HEAP_PER_COLUMN * leaves.size();
@@ -149,12 +156,14 @@ public final class Draft implements AutoCloseable {
 
     private void add(OwnFile own, @Nullable AtomicReference<Origin> nextOrigin) {
         int copied = leaves.size() - (nextOrigin == null ? 0 : FileField.ORIGIN_FIELDS);
+        Optional<List<FileField>> noted = own.withMisreadValues(suspects);
         for (RowGroup group : own.groups()) {
             long rows = group.getNum_rows();
             // A staged file is a whole one, so its small groups have no neighbours.
             boolean staysWhole =
                     nextOrigin != null || rows >= copiedRows() || group.getTotal_byte_size() >= GROUP_HEAP_BYTES / 4;
-            if (staysWhole && own.hasFirstLeaves(copied)) {
+            if (staysWhole && own.hasFirstLeaves(copied) && noted.isPresent()) {
+                withMisreadValues.addAll(noted.get());
                 endGroup();
                 List<Batch> origins = nextOrigin == null
                         ? List.of()
@@ -192,7 +201,7 @@ public final class Draft implements AutoCloseable {
             byte[] encoded = ParquetFooter.encode(footer);
             byte[] tail = Checksums.tail(parts, signing == null ? encoded : signing.apply(encoded));
             spool.add(tail);
-            String note = withMisreadValues.isEmpty() ? MisreadValues.NONE_IN_NAME : "";
+            String note = withMisreadValues.isEmpty() ? MisreadValues.noneInName(suspects) : "";
             finished = DataFiles.builder(PartitionSpec.unpartitioned())
                     .withPath(
                             location.substring(0, location.lastIndexOf(".parquet")) + note + Checksums.suffixFor(tail))
@@ -285,7 +294,7 @@ public final class Draft implements AutoCloseable {
                         groups)
                 .setCreated_by(CREATED_BY)
                 .setColumn_orders(Collections.nCopies(leaves.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
-        MisreadValues.note(footer, List.copyOf(withMisreadValues));
+        MisreadValues.note(footer, suspects, List.copyOf(withMisreadValues));
         return footer;
     }
 }

@@ -6,7 +6,7 @@ import org.apache.parquet.format.ColumnMetaData;
  * One column of one row group, which can be put anywhere in any file.
  *
  * @param description whose offsets count from the chunk's own start
- * @param hasMisreadValue whether it may hold one of the {@link MisreadValues}
+ * @param hasMisreadValue whether its encoder met one of the {@link MisreadValues}. For a stored chunk, the note of its file tells.
  */
 @SuppressWarnings("ArrayRecordComponent") // Nothing changes or compares the bytes.
 record EncodedChunk(ColumnMetaData description, byte[] bytes, boolean hasMisreadValue) {

@@ -74,6 +74,14 @@ public record FileField(int id, String name, ColumnType type) {
         return Leaf.of(fields).stream().map(Leaf::field).toList();
     }
 
+    /** Those {@linkplain #scalarsOf scalars} that a filter can name, as they lie in no list or map. */
+    public static List<FileField> filterableIn(List<FileField> fields) {
+        return Leaf.of(fields).stream()
+                .filter(leaf -> leaf.maxRepetition() == 0)
+                .map(Leaf::field)
+                .toList();
+    }
+
     /** The fields that are columns of a batch. The others are its origins. */
     static List<FileField> withoutOrigin(List<FileField> fields) {
         return fields.subList(0, fields.size() - ORIGIN.size());

@@ -1,13 +1,15 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ColumnType.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
@@ -61,23 +63,16 @@ public final class Misreadings {
         }
     }
 
-    /** Says, for people, which decimal the file has in a narrower type than its column now. Polars fails on such a file. */
-    public static Optional<String> narrowerDecimalIn(InputFile input, List<FileField> fields) {
-        List<FileField> decimals = fields.stream()
-                .filter(field -> field.type().kind() == Kind.DECIMAL)
-                .toList();
-        if (decimals.isEmpty()) {
-            return Optional.empty();
-        }
-        try (CheckedFile file = CheckedFile.open(input)) {
-            List<SchemaElement> stored = file.footer().leaves();
-            return decimals.stream()
-                    .filter(field -> stored.stream()
-                            .anyMatch(leaf -> leaf.getField_id() == field.id()
-                                    && leaf.getPrecision() < field.type().precision()))
-                    .map(field -> "'%s' has fewer digits than its column".formatted(field.name()))
-                    .findFirst();
-        }
+    /** Says, for people, which of these scalars one of fedcat's own files lacks, or has in a narrower type. */
+    public static Optional<String> outdatedIn(InputFile input, List<FileField> scalars) {
+        Map<Integer, ColumnType> stored = FileField.scalarsOf(
+                        OwnFooter.of(input).columns())
+                .stream()
+                .collect(Collectors.toMap(FileField::id, FileField::type));
+        return scalars.stream()
+                .filter(field -> !field.type().equals(stored.get(field.id())))
+                .map(field -> "'%s' is missing, or narrower than in the table".formatted(field.name()))
+                .findFirst();
     }
 
     /** Whether a filter that 0 passes could skip the chunk, if its only zero is -0.0. Its manifest may have bounds that it lacks. */

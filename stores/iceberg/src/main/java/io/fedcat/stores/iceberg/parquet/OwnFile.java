@@ -45,8 +45,6 @@ final class OwnFile implements AutoCloseable {
     /** For each leaf, its place among the file's, or -1. */
     private final int[] places;
 
-    private final Set<FileField> withMisreadValues;
-
     private OwnFile(CheckedFile file, FileMetaData footer, List<FileField> fields) {
         this.file = file;
         this.footer = footer;
@@ -62,7 +60,6 @@ final class OwnFile implements AutoCloseable {
         this.places = scalars.stream()
                 .mapToInt(field -> placeById.getOrDefault(field.id(), -1))
                 .toArray();
-        this.withMisreadValues = Set.copyOf(MisreadValues.noted(footer, scalars).orElse(scalars));
     }
 
     /**
@@ -98,6 +95,11 @@ final class OwnFile implements AutoCloseable {
     /** See {@link CheckedFile#verify}. */
     Optional<Signatures.Verified> verify(Signatures.Verifier verifier) {
         return file.verify(verifier);
+    }
+
+    /** See {@link MisreadValues#noted}. */
+    Optional<List<FileField>> withMisreadValues(List<FileField> suspects) {
+        return MisreadValues.noted(footer, suspects);
     }
 
     List<RowGroup> groups() {
@@ -139,10 +141,7 @@ final class OwnFile implements AutoCloseable {
         }
         byte[] bytes = new byte[(int) chunk.getTotal_compressed_size()];
         file.read(start, bytes, 0, bytes.length);
-        return new EncodedChunk(
-                EncodedChunk.moved(chunk, -start),
-                bytes,
-                withMisreadValues.contains(leaves.get(leaf).field()));
+        return new EncodedChunk(EncodedChunk.moved(chunk, -start), bytes, false);
     }
 
     /** All the rows. Closing their reader closes the file, and so does a failure here. */

@@ -12,17 +12,18 @@ import org.apache.iceberg.io.InputFile;
 public record OwnFooter(long rows, List<FileField> columns) {
     public static OwnFooter of(InputFile input) {
         try (CheckedFile file = CheckedFile.open(input)) {
-            ParquetFooter footer = file.footer();
-            return new OwnFooter(
-                    footer.metadata().getNum_rows(),
-                    StoredField.of(footer.metadata()).stream()
-                            .filter(field -> !ParquetFiles.PROVENANCE.contains(
-                                    field.element().getName()))
-                            .map(field -> new FileField(
-                                    field.element().getField_id(),
-                                    field.element().getName(),
-                                    field.type()))
-                            .toList());
+            return of(file.footer());
         }
+    }
+
+    static OwnFooter of(ParquetFooter footer) {
+        return new OwnFooter(
+                footer.metadata().getNum_rows(),
+                StoredField.of(footer.metadata()).stream()
+                        .filter(field -> !ParquetFiles.PROVENANCE.contains(
+                                field.element().getName()))
+                        .map(field -> new FileField(
+                                field.element().getField_id(), field.element().getName(), field.type()))
+                        .toList());
     }
 }
