@@ -101,7 +101,7 @@ final class Editors {
         long[] start = new long[lanes];
         for (int lane = 0; lane < lanes; lane++) {
             long end = former.lanes().end().get(lane);
-            start[lane] = dice.oneIn(4) && truth.repeatsAnOrigin(name, lane, Math.max(0, end - 1))
+            start[lane] = dice.oneIn(4) && end > 0 && truth.repeatsAnOrigin(name, lane, end - 1)
                     ? end - 1
                     : end + dice.below(2);
         }
@@ -123,7 +123,10 @@ final class Editors {
                                 && IntStream.range(0, lanes)
                                         .noneMatch(lane -> truth.repeatsAnOrigin(name, lane, start[lane])),
                         true),
-                after -> world.exposed(after.source(name)));
+                after -> {
+                    truth.formerLogs.remove(name);
+                    world.exposed(after.source(name));
+                });
     }
 
     private SourceSpec spec(
