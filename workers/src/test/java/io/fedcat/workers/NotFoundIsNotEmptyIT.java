@@ -158,6 +158,11 @@ class NotFoundIsNotEmptyIT extends OnOwnCatalog {
                 .allMatch(what -> what.contains("bad records"));
         Exported.recovery(shipments).accept();
         assertThat(unreadableBadRecords()).hasSize(1);
+        shipments.collect();
+        assertThat(Verifier.verify(shipments.stores(), shipments.table()).findings())
+                .singleElement()
+                .asString()
+                .contains("bad records");
 
         Exported.recovery(shipments).salvage(null).run(false);
         assertThat(unreadableBadRecords()).isEmpty();

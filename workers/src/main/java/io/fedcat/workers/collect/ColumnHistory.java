@@ -73,7 +73,11 @@ final class ColumnHistory {
             for (int column = 0; mayHaveTheRows && column < count; column++) {
                 Field field = any.mapping().get(column);
                 if (field.since() > attachedAt) {
-                    setAt[column] = Math.max(setAt[column], field.since());
+                    // A log's mark covers records that move later, and any change of the schema may drop it once they
+                    // have.
+                    setAt[column] = source.kind() == SourceKind.LOG
+                            ? table.schema().id()
+                            : Math.max(setAt[column], field.since());
                 }
                 if (field.since() > attachedAt
                         && field.keptFrom() != null

@@ -556,7 +556,7 @@ final class CopyCheck {
                 Optional.ofNullable(table.schema().recordFormat()),
                 table.sources().stream()
                         .filter(source -> !source.showsAttachedTable())
-                        .map(source -> List.of(source.name(), source.location(), source.mapping()))
+                        .map(source -> List.of(source.name(), source.location(), source.mapping(), source.marks()))
                         .toList());
     }
 

@@ -30,6 +30,7 @@ import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,31 @@ class AlteredCopiesIT extends OnOwnCatalog {
         moveAltered(ROWS, FILES, 1);
         shipments.collect();
         assertThat(export().rows("other")).extracting(row -> row.get("id")).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void norDoesAChangeThatDropsTheMarksByWhichRecordsWereMoved(boolean historyIsGone, boolean collectorRanBefore) {
+        Collector collector = new Collector(shipments.context("collector"), Duration.ZERO);
+        if (!historyIsGone) {
+            var unused = shipments.pin("history");
+        }
+        shipments.handOff(1);
+        append("{\"id\": 100, \"note\": \"early\"}");
+        shipments.ingest(LOG, 1);
+        shipments.alter(new SchemaEdit.Add("note", ColumnType.parse("string"), false));
+        if (collectorRanBefore) {
+            collector.drain();
+        }
+        shipments.move(LOG, FILES);
+        shipments.alter(new SchemaEdit.Rename("weight", "mass"));
+        if (historyIsGone) {
+            awaitHorizon();
+        }
+
+        collector.drain();
+
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
     }
 
     private void moveAltered(String from, String to, int column) {
