@@ -1752,7 +1752,7 @@ components:
       type: string
       pattern: "^[0-9a-f]{16}$"
     DepartedSource:
-      description: A source that was detached or dropped, and that no version from the horizon on has. It is listed for a week.
+      description: A source that was detached or dropped, and that no version from the horizon on has. It is listed for a week, and from format level 15 on until it is freed.
       type: object
       required: [version, last_token, table_id, source, kind, location]
       properties:
@@ -2036,6 +2036,7 @@ components:
             required: [cluster, backup_version, version]
             properties:
               cluster: {type: string, description: The id of the cluster that was backed up.}
+              voters: {type: array, items: {type: string}, description: "The URLs of its voters, if its backup names them."}
               backup_version: {$ref: "#/components/schemas/Version"}
               version: {$ref: "#/components/schemas/Version"}
         quarantined: {type: array, items: {$ref: "#/components/schemas/TableName"}}

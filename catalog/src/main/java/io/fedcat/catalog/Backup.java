@@ -19,6 +19,7 @@ import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RestoreList.Restore;
@@ -37,8 +38,16 @@ public final class Backup {
     /**
      * @param takenAtMs by the wall clock of the node that wrote it, which may have been wrong, and so decides nothing
      * @param clockMs the catalog clock
+     * @param voters their URLs, at which a restore's check asks whether the cluster still runs. Backups have them from format level 15 on.
      */
-    public record Label(String cluster, long takenAtMs, long version, long lastToken, long clockMs, long retentionMs) {}
+    public record Label(
+            String cluster,
+            long takenAtMs,
+            long version,
+            long lastToken,
+            long clockMs,
+            long retentionMs,
+            List<String> voters) {}
 
     /** Equal for two values of one catalog if a backup of the one would do for the other. Comparing them takes no time. */
     public record Contents(FormatLevel level, long version, Access access, Restores restores) {}
@@ -69,6 +78,10 @@ public final class Backup {
 
     /** It copies no table, since a catalog never changes. */
     public static Backup of(Catalog catalog, String cluster, long nowMs) {
+        return of(catalog, cluster, List.of(), nowMs);
+    }
+
+    public static Backup of(Catalog catalog, String cluster, List<String> voters, long nowMs) {
         State state = catalog.state();
         Label label = new Label(
                 cluster,
@@ -76,7 +89,8 @@ public final class Backup {
                 state.version(),
                 state.claims().lastToken(),
                 state.clockMs(),
-                state.horizon().retentionMs());
+                state.horizon().retentionMs(),
+                voters);
         // Pins end with their cluster, but their cuts, and the older backups that they keep, still show what has
         // departed since.
         Departures departures = state.tables()
@@ -141,14 +155,16 @@ public final class Backup {
                         nowMs,
                         tables.restoredAt(first)
                                 .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
-                                .forgetOld(first, first, nowMs, true),
+                                .forgetOld(first, first, nowMs, true, level),
                         Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
                         Claims.none(first),
                         Pins.none(first),
                         Horizon.at(first).retaining(label.retentionMs),
                         Outcomes.forgottenBelow(nowMs),
                         access,
-                        restores.plus(new Restore(label.cluster, label.version, first), List.copyOf(tables.names())),
+                        restores.plus(
+                                new Restore(label.cluster, label.version, first, label.voters),
+                                List.copyOf(tables.names())),
                         Budgets.UNLIMITED,
                         Backups.afterRestoreOf(label.version, noticesRequired))
                 .raisedTo(FormatLevel.NEWEST));
@@ -157,7 +173,7 @@ public final class Backup {
     /** Needs no buffering, and leaves the stream open. */
     public void write(OutputStream stream) throws IOException {
         FrameWriter out = new FrameWriter(stream, level.max(FormatLevel.OLDEST));
-        out.item()
+        ByteWriter head = out.item()
                 .text(HEADING.at(out.level()))
                 .text(label.cluster)
                 .number(label.takenAtMs)
@@ -165,6 +181,9 @@ public final class Backup {
                 .number(label.lastToken)
                 .number(label.clockMs)
                 .number(label.retentionMs);
+        if (out.level().has(FormatLevel.LEVEL_15)) {
+            head.list(label.voters, ByteWriter::text);
+        }
         tables.write(out);
         access.write(out);
         restores.write(out);
@@ -218,7 +237,14 @@ public final class Backup {
     private static Label readLabel(FrameReader in) throws IOException {
         ByteReader head = in.item();
         in.useLevel(levelOf(head.text()));
-        return new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
+        return new Label(
+                head.text(),
+                head.number(),
+                head.number(),
+                head.number(),
+                head.number(),
+                head.number(),
+                in.level().has(FormatLevel.LEVEL_15) ? head.list(ByteReader::text) : List.of());
     }
 
     private static IOException damaged(RuntimeException cause) {

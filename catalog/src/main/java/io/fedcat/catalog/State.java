@@ -133,7 +133,7 @@ record State(
                 level,
                 clockMs,
                 tables.identified(tick.candidateId())
-                        .forgetOld(horizon.version(), moved.version(), clockMs, backups.pauseAt(moved.version()))
+                        .forgetOld(horizon.version(), moved.version(), clockMs, backups.pauseAt(moved.version()), level)
                         .packingIdle(moved.withoutPins(), level),
                 kept,
                 claims,

@@ -31,6 +31,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleasePin;
@@ -298,6 +299,11 @@ class BudgetTest {
         assertRefused(refusal, OVER_BUDGET, "dropped sources of 'sandbox'");
         f.save(new DetachSource(EVENTS, f.schemaId(), "rows", false));
         f.outwaitRetention();
+        f.catalog
+                .retention(name)
+                .departed()
+                .forEach(freed -> f.submit(new ForgetDeparture(name, freed.version(), freed.source()))
+                        .orThrow());
         f.tick(Limits.DEPARTED_FOR_MS);
         submit(mallory, create).orThrow();
     }

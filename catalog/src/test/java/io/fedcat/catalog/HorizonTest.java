@@ -111,7 +111,7 @@ class HorizonTest {
     }
 
     @Test
-    void aDroppedTablesSourcesAreListedFromWhenTheHorizonPassesUntilTheyAreAWeekOld() {
+    void aDroppedTablesSourcesAreListedFromWhenTheHorizonPassesUntilTheyAreFreedAndAWeekOld() {
         long token = f.claim("log", ClaimKind.WRITE, 0);
         long dropped = f.save(new DropTable(EVENTS, f.schemaId()));
         assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
@@ -123,7 +123,16 @@ class HorizonTest {
                 .containsExactly(
                         tuple("files", dropped, token), tuple("log", dropped, token), tuple("rows", dropped, token));
 
+        f.submit(new ForgetDeparture(EVENTS, dropped, "rows")).orThrow();
         f.tick(Limits.DEPARTED_FOR_MS);
+        assertThat(f.catalog.retention(EVENTS).departed())
+                .extracting(Departed::source)
+                .containsExactly("files", "log");
+
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+        f.submit(new ForgetDeparture(EVENTS, dropped, "files")).orThrow();
+        f.submit(new ForgetDeparture(EVENTS, dropped, "log")).orThrow();
+        f.tick(1);
         assertThatThrownBy(() -> f.catalog.retention(EVENTS)).hasMessageContaining("the name of a table");
     }
 

@@ -1,15 +1,20 @@
 package io.fedcat.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.server.backup.BackupDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands of a restored catalog know of the one that was backed up. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory.
@@ -45,6 +50,39 @@ class RestoredCatalogIT {
                             .get("missing")
                             .asInt())
                     .isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyFailsItsCheckWhileTheCatalogThatWasBackedUpRunsThoughItIsIdle(boolean isTakenByAVoter)
+            throws IOException {
+        Path backup = dir.resolve("backup");
+        try (LocalCluster original =
+                (isTakenByAVoter ? cluster("original").backupDir(backup) : cluster("original")).start()) {
+            BackedUpTable living = new BackedUpTable(original, dir, "t.t").create();
+            if (isTakenByAVoter) {
+                await().atMost(Duration.ofMinutes(1))
+                        .ignoreExceptions()
+                        .untilAsserted(() -> assertThat(
+                                        living.run("backup show " + backup).text())
+                                .contains("1 table"));
+            } else {
+                living.run("backup create " + backup).text();
+            }
+            try (LocalCluster restored = cluster("restored")
+                    .restoring(
+                            isTakenByAVoter
+                                    ? Files.copy(new BackupDirectory(backup).newest(), dir.resolve("newest"))
+                                    : backup)
+                    .start()) {
+                BackedUpTable copy = new BackedUpTable(restored, dir, "t.t");
+
+                copy.run("backup check").assertFailed(ExitCode.FAILED, "quarantine");
+
+                original.node(0).kill();
+                copy.run("backup check").text();
+            }
         }
     }
 

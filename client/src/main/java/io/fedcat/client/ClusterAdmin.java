@@ -13,6 +13,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.TableName;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
@@ -28,8 +29,10 @@ public final class ClusterAdmin {
     private static final Duration SLOW = Duration.ofMinutes(2);
 
     private final Transport caller;
+    private final @Nullable Path authority;
 
-    ClusterAdmin(Transport caller) {
+    ClusterAdmin(Transport caller, @Nullable Path authority) {
+        this.authority = authority;
         this.caller = caller;
     }
 
@@ -92,6 +95,11 @@ public final class ClusterAdmin {
     /** The restores so far, and the first quarantined tables, or those that follow one. */
     public CompletableFuture<RestoreList> restores(@Nullable TableName after) {
         return caller.get(new Query("/v1/restores").with("after", after), RestoreList.class);
+    }
+
+    /** Whether a node of a catalog that this one was restored from answers at a URL. It blocks for some seconds at most. */
+    public boolean runsEarlierCatalog(URI node, CatalogTag own) {
+        return TagProbe.at(node, own, authority).filter(own::isLaterRestoreOf).isPresent();
     }
 
     /** A copy may be left with a silent node. It names this listing, so that it cannot undo a later change. */

@@ -58,6 +58,7 @@ public final class FedcatClient implements AutoCloseable {
     private final CutReader cuts;
     private final Writer writer;
     private final ClaimKeeper keeper;
+    private final ClusterAdmin admin;
     private final Runnable onClose;
 
     FedcatClient(Tasks loop, Transport caller, ClientOptions options, Runnable onClose) {
@@ -66,6 +67,7 @@ public final class FedcatClient implements AutoCloseable {
         this.cuts = new CutReader(loop, caller, options.heldTables());
         this.writer = new Writer(caller);
         this.keeper = new ClaimKeeper(loop, writer);
+        this.admin = new ClusterAdmin(caller, options.credentials().authority());
         this.onClose = onClose;
     }
 
@@ -296,7 +298,7 @@ public final class FedcatClient implements AutoCloseable {
 
     /** The operator's calls. */
     public ClusterAdmin cluster() {
-        return new ClusterAdmin(caller);
+        return admin;
     }
 
     /** Closes the connections. Calls under way fail or end unknown, and claims are left to expire. */

@@ -30,6 +30,18 @@ record BackingVoter(
         implements AutomaticBackups.Voter {
     private static final long PATIENCE_SECONDS = 10;
 
+    static List<String> urlsOf(NodeConfig config, List<Member> voters) {
+        return voters.stream()
+                .map(voter ->
+                        voter.url(config.security() == null ? "http" : "https").toString())
+                .toList();
+    }
+
+    @Override
+    public List<String> voterUrls() {
+        return urlsOf(config, voters.get());
+    }
+
     @Override
     public Catalog applied() {
         return machine.catalog();

@@ -138,8 +138,11 @@ final class Server {
                         callers));
         BooleanSupplier behind = () -> backlog.getAsLong() > FAR_BEHIND_ENTRIES;
         NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine(), behind);
-        QueryRunner queries =
-                new LocalQueries(config.cluster(), () -> barrier.fresh().catalog(), watch.tables());
+        QueryRunner queries = new LocalQueries(
+                config.cluster(),
+                () -> BackingVoter.urlsOf(config, disk.voters()),
+                () -> barrier.fresh().catalog(),
+                watch.tables());
         RecentChanges changes = new RecentChanges(nodeDirectory::mayHaveReplicas);
         raft.machine().onChange(changes);
         Feed feed =

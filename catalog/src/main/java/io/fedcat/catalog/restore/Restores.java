@@ -3,6 +3,8 @@ package io.fedcat.catalog.restore;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RestoreList.Restore;
@@ -74,11 +76,12 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long
     }
 
     public void write(FrameWriter out) throws IOException {
-        out.items(
-                past,
-                (item, restore) -> item.text(restore.cluster())
-                        .number(restore.backupVersion())
-                        .number(restore.version()));
+        out.items(past, (item, restore) -> {
+            item.text(restore.cluster()).number(restore.backupVersion()).number(restore.version());
+            if (out.level().has(FormatLevel.LEVEL_15)) {
+                item.list(restore.voters(), ByteWriter::text);
+            }
+        });
         out.items(quarantined, TableName::write);
         if (out.level().has(FormatLevel.LEVEL_15)) {
             out.item().number(plainKeysThrough);
@@ -87,7 +90,11 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long
 
     public static Restores read(FrameReader in) throws IOException {
         return new Restores(
-                List.copyOf(in.items(item -> new Restore(item.text(), item.number(), item.number()))),
+                List.copyOf(in.items(item -> new Restore(
+                        item.text(),
+                        item.number(),
+                        item.number(),
+                        in.level().has(FormatLevel.LEVEL_15) ? item.list(ByteReader::text) : List.of()))),
                 TreePSet.from(in.items(TableName::read)),
                 in.level().has(FormatLevel.LEVEL_15) ? in.item().number() : 0);
     }

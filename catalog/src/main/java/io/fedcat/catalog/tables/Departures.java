@@ -31,16 +31,19 @@ import org.pcollections.TreePSet;
 
 /**
  * The sources that were detached, or dropped with their table. They outlast the history, because only once the horizon
- * has passed may a collector free them. They are forgotten a week after that, whether or not a collector has reported them as freed.
+ * has passed may a collector free them. They are forgotten a week after that, but from format level 15 on only once a collector has reported them as freed.
  */
 public final class Departures {
+    private static final Comparator<Entry> BY_AGE = Comparator.comparingLong(Entry::version)
+            .thenComparing(Entry::table)
+            .thenComparing(entry -> entry.source().source());
+
     public static final Departures NONE = new Departures(
             TreePSet.empty(Comparator.comparing(Entry::table)
                     .thenComparingLong(Entry::version)
                     .thenComparing(entry -> entry.source().source())),
-            TreePSet.empty(Comparator.comparingLong(Entry::version)
-                    .thenComparing(Entry::table)
-                    .thenComparing(entry -> entry.source().source())),
+            TreePSet.empty(BY_AGE),
+            TreePSet.empty(BY_AGE),
             TreePSet.empty(Comparator.comparing((Entry entry) -> entry.table().namespace())
                     .thenComparingLong(Entry::version)
                     .thenComparing(Entry::table)
@@ -57,6 +60,7 @@ public final class Departures {
 
     private final TreePSet<Entry> byName;
     private final TreePSet<Entry> byAge;
+    private final TreePSet<Entry> freedByAge;
     private final TreePSet<Entry> byNamespaceAndAge;
     private final NameCounts countsByName;
     private final Shares counts;
@@ -93,12 +97,14 @@ public final class Departures {
     private Departures(
             TreePSet<Entry> byName,
             TreePSet<Entry> byAge,
+            TreePSet<Entry> freedByAge,
             TreePSet<Entry> byNamespaceAndAge,
             NameCounts countsByName,
             Shares counts,
             Shares charges) {
         this.byName = byName;
         this.byAge = byAge;
+        this.freedByAge = freedByAge;
         this.byNamespaceAndAge = byNamespaceAndAge;
         this.countsByName = countsByName;
         this.counts = counts;
@@ -234,9 +240,9 @@ public final class Departures {
         return kept;
     }
 
-    Departures forgetOld(long horizon, long clockMs) {
+    Departures forgetOld(long horizon, long clockMs, FormatLevel level) {
         Departures kept = this;
-        for (Entry entry : byAge) {
+        for (Entry entry : level.has(FormatLevel.LEVEL_15) ? freedByAge : byAge) {
             if (entry.version() > horizon || clockMs - entry.clockMs() < Limits.DEPARTED_FOR_MS) {
                 break;
             }
@@ -324,6 +330,7 @@ public final class Departures {
         return new Departures(
                 byName.plus(entry),
                 byAge.plus(entry),
+                entry.source().freed() ? freedByAge.plus(entry) : freedByAge,
                 byNamespaceAndAge.plus(entry),
                 countsByName.plus(entry.table(), 1),
                 counts.plus(entry.table().namespace(), 1),
@@ -348,6 +355,7 @@ public final class Departures {
         return new Departures(
                 byName.minus(entry),
                 byAge.minus(entry),
+                freedByAge.minus(entry),
                 byNamespaceAndAge.minus(entry),
                 countsByName.plus(entry.table(), -1),
                 counts.plus(entry.table().namespace(), -1),

@@ -345,13 +345,14 @@ public final class Tables {
         return new Tables(catalogId, live.packingIdle(version, level), dropped, departures, lastId, charges);
     }
 
-    public Tables forgetOld(long formerHorizon, long horizon, long clockMs, boolean collectionPaused) {
+    public Tables forgetOld(
+            long formerHorizon, long horizon, long clockMs, boolean collectionPaused, FormatLevel level) {
         Departures passed = departures.passed(formerHorizon, horizon, clockMs);
         return new Tables(
                 catalogId,
                 live,
                 dropped.forgetBelow(horizon),
-                collectionPaused ? passed : passed.forgetOld(horizon, clockMs),
+                collectionPaused ? passed : passed.forgetOld(horizon, clockMs, level),
                 lastId,
                 charges);
     }

@@ -39,6 +39,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,7 @@ public final class MemoryNode implements InProcessNode, AutoCloseable {
 
     public MemoryNode(MemoryCatalog catalog) {
         this.catalog = catalog;
-        this.queries = new LocalQueries("memory-" + UUID.randomUUID(), catalog::current, monitor);
+        this.queries = new LocalQueries("memory-" + UUID.randomUUID(), List::of, catalog::current, monitor);
         this.url = InProcessTransport.listen(this);
     }
 

@@ -36,8 +36,17 @@ public record RestoreList(
      *
      * @param cluster the id of the cluster that was backed up
      * @param version the one at which the restored catalog began
+     * @param voters the URLs of that cluster's voters, if its backup names them
      */
-    public record Restore(String cluster, long backupVersion, long version) {
+    public record Restore(
+            String cluster,
+            long backupVersion,
+            long version,
+            @Omittable List<String> voters) {
+        public Restore {
+            voters = List.copyOf(voters);
+        }
+
         public boolean hasLost(long other) {
             return backupVersion < other && other < version;
         }

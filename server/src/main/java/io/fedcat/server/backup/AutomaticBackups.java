@@ -43,6 +43,10 @@ public final class AutomaticBackups {
         /** A catalog that a majority has confirmed, with every commit saved before the call. */
         Catalog confirmed();
 
+        default List<String> voterUrls() {
+            return List.of();
+        }
+
         /** Returns once the request is saved. */
         void save(RecordBackup request);
 
@@ -262,7 +266,7 @@ public final class AutomaticBackups {
 
     private Backup.Label write(Catalog catalog, BackupDraft draft) throws IOException {
         long began = System.nanoTime();
-        Backup backup = Backup.of(catalog, cluster, System.currentTimeMillis());
+        Backup backup = Backup.of(catalog, cluster, voter.voterUrls(), System.currentTimeMillis());
         draft.write(backup::write);
         tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
         return backup.label();

@@ -14,6 +14,7 @@ import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.server.monitor.TableMonitor;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -22,7 +23,9 @@ import java.util.function.Supplier;
  * waiting query kept the catalog with which it passed the barrier, a queue of them would keep every value that the tables
  * had meanwhile in the heap.
  */
-public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMonitor monitor) implements QueryRunner {
+public record LocalQueries(
+        String cluster, Supplier<List<String>> voterUrls, Supplier<Catalog> confirmed, TableMonitor monitor)
+        implements QueryRunner {
     private static final WalkMemory WALKS = new WalkMemory(Runtime.getRuntime().maxMemory() / 10);
 
     private static final Set<Query.Kind> RETENTIONS = Set.of(Query.Kind.RETENTION, Query.Kind.RETENTION_SINCE);
@@ -84,7 +87,7 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
             case CHANGES -> json(catalog.changesAfter(query.table(), query.version(), query.limit()));
             case CUT_AT_PIN -> json(cutAtPin(catalog, query));
             case FLAT_CUT_AT_PIN -> json(FlatCut.of(cutAtPin(catalog, query)));
-            case BACKUP -> Backup.of(catalog, cluster, System.currentTimeMillis())::write;
+            case BACKUP -> Backup.of(catalog, cluster, voterUrls.get(), System.currentTimeMillis())::write;
         };
     }
 

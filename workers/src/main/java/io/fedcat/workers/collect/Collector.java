@@ -343,8 +343,9 @@ public final class Collector extends Worker {
         try {
             return !location.isLocal()
                     || freedBytes > 0
-                    || (source.kind() == SourceKind.LOG
-                            && !Disk.list(location.path()).isEmpty());
+                    || Disk.list(location.path()).stream()
+                            .anyMatch(entry -> source.shown() == null
+                                    || entry.getFileName().toString().startsWith("fedcat-store-"));
         } catch (IOException unreadable) {
             return false;
         }

@@ -6,6 +6,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.LiftQuarantine;
+import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -15,11 +16,13 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that a restore has left in quarantine, and their way out of it. No step on that way erases anything. */
 public final class Quarantine {
@@ -32,6 +35,10 @@ public final class Quarantine {
 
     private final long backupVersion;
     private final boolean unnoticed;
+    private final List<String> formerVoters;
+
+    /** They are asked once for all tables. */
+    private @Nullable List<String> livingVoters;
 
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
         this.settings = settings;
@@ -40,6 +47,7 @@ public final class Quarantine {
         restoredAt = last.version();
         backupVersion = last.backupVersion();
         unnoticed = first.unnoticed();
+        formerVoters = last.voters();
         RestoreList page = first;
         tables.addAll(page.quarantined());
         while (page.more()) {
@@ -81,7 +89,8 @@ public final class Quarantine {
                 List<String> unreached = table.restoredAt() > 0 ? takeOver(stores, table, table.sources()) : List.of();
                 return StoreCheck.ofRows(stores, table).lacking(unreached);
             }
-            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, backupVersion, unnoticed);
+            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, backupVersion, unnoticed)
+                    .conflictingWith(livingVoters(table));
             if (check.passed()) {
                 check = check.lacking(takeOver(stores, table, table.sources()));
             }
@@ -146,6 +155,20 @@ public final class Quarantine {
             }
         }
         return failures;
+    }
+
+    /** A catalog that is idle leaves no sign of life in its stores. */
+    private List<String> livingVoters(Table table) {
+        if (livingVoters == null) {
+            livingVoters = formerVoters.stream()
+                    .filter(url -> catalog.cluster()
+                            .runsEarlierCatalog(URI.create(url), new CatalogTag(table.catalogId(), restoredAt)))
+                    .map(url ->
+                            "the catalog that was backed up still runs at %s. Lifting the quarantine would shut it out of its stores. Stop it, and check again"
+                                    .formatted(url))
+                    .toList();
+        }
+        return livingVoters;
     }
 
     private void record(TableName name, Source source, String marker) {

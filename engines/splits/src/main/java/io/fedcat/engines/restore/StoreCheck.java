@@ -107,6 +107,11 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
                 table, Stream.concat(missing.stream(), more.stream()).distinct().toList(), conflicts, notices);
     }
 
+    StoreCheck conflictingWith(List<String> more) {
+        return new StoreCheck(
+                table, missing, Stream.concat(conflicts.stream(), more.stream()).toList(), notices);
+    }
+
     public boolean passed() {
         return missing.isEmpty() && conflicts.isEmpty() && notices.isEmpty();
     }

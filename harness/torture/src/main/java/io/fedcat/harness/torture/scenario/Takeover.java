@@ -12,6 +12,7 @@ import io.fedcat.harness.torture.history.Event.Demand;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -60,11 +61,22 @@ record Takeover(Stage stage, Stores stores) {
                         .restoring(backup)
                         .start();
                 FedcatClient restored = connect(cluster)) {
-            StoreCheck check = Quarantine.of(restored).orElseThrow().checkAndLift(later.name());
-            expect(Promise.TAKEOVER, check.passed(), "the check to pass; found " + check);
-            if (!check.passed()) {
+            Quarantine quarantine = Quarantine.of(restored).orElseThrow();
+            StoreCheck check = quarantine.checkAndLift(later.name());
+            boolean namesVoters = old.clock().join().level().has(FormatLevel.LEVEL_15);
+            boolean isRight = check.missing().isEmpty()
+                    && check.notices().isEmpty()
+                    && check.conflicts().isEmpty() != namesVoters
+                    && check.conflicts().stream().allMatch(conflict -> conflict.contains("still runs"));
+            expect(
+                    Promise.TAKEOVER,
+                    isRight,
+                    "the check to find nothing but that the old catalog runs; found " + check);
+            if (!isRight) {
                 return;
             }
+            List<String> unreached = quarantine.accept(later.name());
+            expect(Promise.TAKEOVER, unreached.isEmpty(), "every store to be taken over; found " + unreached);
             expectRows(Promise.RESTORE_KEEPS, "the old catalog's table after the check", later, backedUp + 1);
 
             stage.require(
