@@ -1,6 +1,6 @@
 # A followed table repeated rows of the log
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: K16.
+Date: 2027-01-09. Area: stores. Status: open. Ids: K16, outside/70.
 
 Found by an earlier check of the promises.
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.splits.Wire;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
@@ -136,6 +138,46 @@ class PatchesIT extends OnOneTable {
         assertThat(render().files()).isZero();
 
         cache().writeIndex(shipments.table().changedAt() + 1, unsigned);
+        assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
+    }
+
+    /** What is left of the first patch spans as many positions as that has rows. */
+    @Test
+    void aPatchIsNeverTakenForAFileOfNeighbouringRows() {
+        ingest(LARGE);
+        TableScan scan = TableScan.of(shipments.table());
+        List<Row> lane = scan.read(
+                        shipments.stores(),
+                        new Split.OfLane(ROWS, LaneRange.shownBy(scan.table().source(ROWS), 0)))
+                .toList();
+        for (List<Integer> positions : List.of(List.of(0, 2, 9), List.of(9))) {
+            new Corrector(shipments.context("corrector"), ROWS)
+                    .apply(positions.stream()
+                            .map(position -> Shipments.setStatus(
+                                    (Long) Objects.requireNonNull(
+                                            lane.get(position).get(0)),
+                                    "one of " + positions))
+                            .toList());
+        }
+        Table table = shipments.table();
+        Cover cover = shipments.stores().cache(table).available(table);
+
+        assertThat(asAnEngine(shipments.stores(), table, cover)).isEqualTo(inStore(table));
+        assertThat(cover.pieces())
+                .filteredOn(piece -> piece.sieve().isPatch())
+                .hasSize(2)
+                .noneMatch(patch -> cache().isSorted(patch.file().listed()));
+    }
+
+    @Test
+    void aRendererReplacesTheFilesWhoseKeyIsGone() throws IOException {
+        ingest(300);
+        render();
+        Files.move(Path.of(cache().pathOf("../../signers")).normalize(), dir.resolve("away"));
+        assertThat(positionsThatAWriterReadsFromTheStore()).isEqualTo(300);
+
+        render();
+
         assertThat(positionsThatAWriterReadsFromTheStore()).isZero();
     }
 

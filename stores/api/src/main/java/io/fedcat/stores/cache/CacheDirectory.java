@@ -64,6 +64,9 @@ public interface CacheDirectory {
     /** It is empty unless a worker has signed the file. */
     Optional<Signed> signed(DataFile file, Projection allColumns);
 
+    /** The names of the keys that are trusted now. */
+    Set<String> listSigners();
+
     /** Whether its name says that it was written with a voucher. */
     boolean isNamedAsSigned(CachedFile file);
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -19,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's cache as fedcat's own engines and workers read it. Whoever may write to the cache can forge its indexes and files. So an
@@ -53,6 +55,8 @@ public final class SignedFiles {
     private volatile long registerReadAt = System.nanoTime() - REGISTER_EVERY.toNanos();
     private long registerWrittenAt = registerReadAt;
     private long registeredVersion;
+    private long signersListedAt = registerReadAt;
+    private @Nullable Set<String> signers;
 
     SignedFiles(TableCache cache, Stores stores) {
         this.cache = cache;
@@ -77,13 +81,34 @@ public final class SignedFiles {
                 .toList());
     }
 
-    /** Those of some files that are known to have no worker's voucher. It takes a name's word that a file has one. */
+    /** Those of some files that are known to have no worker's voucher. It takes a name's word that a file has one, unless a signer's key may have gone. One thread at a time may call it. */
     List<CachedFile> unsignedAmong(Table table, List<Chunk> chunks) {
         CacheDirectory directory = cache.directory(table);
+        boolean doubtsAll = !chunks.isEmpty() && mayHaveLostAKey(directory);
         List<Chunk> doubtful = chunks.stream()
-                .filter(chunk -> !directory.isNamedAsSigned(chunk.file()))
+                .filter(chunk -> doubtsAll || !directory.isNamedAsSigned(chunk.file()))
                 .toList();
         return atOnce(doubtful, file -> open(table, file).isEmpty() ? Optional.of(file) : Optional.empty());
+    }
+
+    /** Each process that signs adds a key, and the oldest make room. */
+    private boolean mayHaveLostAKey(CacheDirectory directory) {
+        if (!isDue(signersListedAt)) {
+            return false;
+        }
+        signersListedAt = System.nanoTime();
+        try {
+            Set<String> before = signers;
+            Set<String> now = directory.listSigners();
+            signers = now;
+            boolean mayHave = before == null || !now.containsAll(before);
+            if (mayHave) {
+                byPath.invalidateAll();
+            }
+            return mayHave;
+        } catch (StoreException forbiddenOrFailing) {
+            return false;
+        }
     }
 
     /** Writes a {@link Register} if one is due. One thread at a time may call it. */

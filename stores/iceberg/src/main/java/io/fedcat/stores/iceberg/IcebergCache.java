@@ -125,7 +125,8 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public CachedFile write(long version, Projection columns, List<Selection> copied, FreshRows fresh) {
-        boolean sorted = vouching.isPresent()
+        // A patch's ranges have positions that it lacks, so they do not say where its rows are.
+        boolean sorted = vouching.filter(own -> own.voucher().sieve().isAll()).isPresent()
                 && copied.isEmpty()
                 && new LaneRanges(fresh.ranges()).toList().equals(fresh.ranges());
         return write(version, sorted ? SORTED : "", columns, draft -> {
@@ -221,6 +222,11 @@ final class IcebergCache implements CacheDirectory {
                                 voucher);
                     }
                 });
+    }
+
+    @Override
+    public Set<String> listSigners() {
+        return signers.list();
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.security.spec.NamedParameterSpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The public keys of the processes that sign cached files, as the names of empty files in {@code signers}. That lies outside the cache, so a
  * key there belongs to someone who could change the stored files anyway. No private key leaves its process's memory, and to lose a public
- * one only makes movers read a log or a row store again.
+ * one only makes a renderer read a log or a row store again.
  */
 final class Signers implements Signatures.Verifier {
     private static final System.Logger LOG = System.getLogger(Signers.class.getName());
@@ -99,6 +100,18 @@ final class Signers implements Signatures.Verifier {
         } catch (GeneralSecurityException malformed) {
             return false;
         }
+    }
+
+    /** It also stops trusting the keys that are gone. */
+    Set<String> list() {
+        Set<String> present = new HashSet<>();
+        try {
+            io.listPrefix(layout.signers()).forEach(key -> present.add(Layout.nameOf(key.location())));
+        } catch (RuntimeException e) {
+            throw new StoreException("could not list " + layout.signers(), e);
+        }
+        found.retainAll(present);
+        return present;
     }
 
     private synchronized KeyPair keys() throws GeneralSecurityException {
