@@ -70,6 +70,7 @@
 | [Keyed tables in stock Trino, against Flink's upserts](decisions/keyed-tables-in-trino.md) | 2027-01-08 | in use |  |
 | [Older engines get position deletes](decisions/deletes-for-older-engines.md) | 2027-01-08 | in use |  |
 | [SQL scans masked files through local copies](decisions/live-copies.md) | 2027-01-08 | in use |  |
+| [A delete names its row by its values](decisions/a-delete-names-its-row.md) | 2027-01-09 | in use |  |
 | [One function decides which change of a key wins](decisions/which-change-of-a-key-wins.md) | 2027-01-09 | in use |  |
 
 ## Decisions: queries
@@ -115,6 +116,7 @@
 | [Checking access](decisions/checking-access.md) | 2027-01-04 | decided |  |
 | [Hostile readers](decisions/hostile-readers.md) | 2027-01-05 | decided |  |
 | [Sharing an event loop between principals](decisions/sharing-an-event-loop.md) | 2027-01-05 | decided |  |
+| [Whose is a request id?](decisions/whose-request-id.md) | 2027-01-09 | decided |  |
 
 ## Decisions: stores
 
@@ -135,6 +137,8 @@
 | [Struct, list and map columns](decisions/nested-columns.md) | 2027-01-08 | in use |  |
 | [Trimming needs a permit that is lost with the holds](decisions/trimming-needs-a-permit.md) | 2027-01-08 | in use |  |
 | [Workers sign their cached files](decisions/vouchers.md) | 2027-01-08 | in use |  |
+| [Corrections are signed, and the row store says which were saved](decisions/signed-corrections.md) | 2027-01-09 | in use |  |
+| [Queries check vouchers too](decisions/queries-check-vouchers.md) | 2027-01-09 | in use |  |
 
 ## Decisions: testing
 
@@ -175,6 +179,7 @@
 | [Decode a record before it is published](decisions/decode-before-publishing.md) | 2027-01-08 | decided |  |
 | [Partitions are only bounds](decisions/layout.md) | 2027-01-08 | in use |  |
 | [The steps of hand-offs into a row store overlap](decisions/overlapping-hand-offs.md) | 2027-01-08 | past |  |
+| [Comparing a mover's copies with their sources](decisions/comparing-copies.md) | 2027-01-09 | decided |  |
 | [Every edit leaves evidence in its file store](decisions/edits-leave-evidence.md) | 2027-01-09 | in use |  |
 | [Knowing an input again](decisions/knowing-an-input-again.md) | 2027-01-09 | in use |  |
 
@@ -211,6 +216,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
+| [Faults and attached fields at 1eca678b](runs/faults-and-attached-fields-at-1eca678b.md) | 2027-01-09 | done |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 
 ## Runs: queries
@@ -229,6 +235,7 @@
 | [The five queries at 92a79fe9](runs/five-queries-at-92a79fe9.md) | 2027-01-08 | past |  |
 | [Tidewater at c1699c64, against 16e4f065](runs/tidewater-at-c1699c64.md) | 2027-01-08 | past |  |
 | [Tidewater: a52c9bd0 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-09 | past |  |
+| [What the fixes cost at b7f3da4d](runs/what-the-fixes-cost-at-b7f3da4d.md) | 2027-01-09 | past |  |
 | [What the fixes cost at c75de4a7](runs/what-the-fixes-cost-at-c75de4a7.md) | 2027-01-09 | past |  |
 
 ## Runs: stores
@@ -252,12 +259,17 @@
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
 | [Are the changed tests as strict as at 30b91500?](runs/changed-tests-since-30b91500.md) | 2027-01-09 | past |  |
+| [Generated histories of an attached table](runs/generated-histories-of-an-attached-table.md) | 2027-01-09 | past |  |
 | [Testing the clients and connectors at 30b91500](runs/testing-the-clients-and-connectors-at-30b91500.md) | 2027-01-09 | done |  |
 | [Testing the fixes to recovery at cc470ae1](runs/testing-the-fixes-to-recovery-at-cc470ae1.md) | 2027-01-09 | past |  |
 | [Testing the fixes to statements, inputs and the cache](runs/testing-the-fixes-to-statements-and-inputs.md) | 2027-01-09 | past |  |
+| [The clients and connectors at b23ec63d](runs/clients-and-connectors-at-b23ec63d.md) | 2027-01-09 | past |  |
+| [The core, at b23ec63d](runs/the-core-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The fixes to keyed tables, at 9c5d8267](runs/the-fixes-to-keyed-tables-at-9c5d8267.md) | 2027-01-09 | past |  |
+| [The operator's tools at b23ec63d](runs/the-operators-tools-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
+| [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
 
 ## Runs: workers
@@ -311,7 +323,7 @@
 | [Clients failed beside a healthy catalog](bugs/catalog/clients-failed-beside-a-healthy-catalog.md) | 2027-01-06 | fixed | E21 |
 | [In the Python client, threads starved and a retry after a crash failed](bugs/catalog/python-threads-starved-and-retries-failed.md) | 2027-01-06 | fixed | E22 |
 | [One certificate announced hundreds of nodes](bugs/catalog/one-certificate-announced-hundreds-of-nodes.md) | 2027-01-06 | fixed | N42 |
-| [One of two voters came back empty, and both waited for an operator](bugs/catalog/one-of-two-voters-waited-for-an-operator.md) | 2027-01-06 | open | D13 |
+| [One of two voters came back empty, and both waited for an operator](bugs/catalog/one-of-two-voters-waited-for-an-operator.md) | 2027-01-06 | open | D13, nodes/08 |
 | [One table's dropped sources stopped its neighbours](bugs/catalog/one-tables-dropped-sources-stopped-its-neighbours.md) | 2027-01-06 | fixed | N43 |
 | [The Java client failed a cut with an old 401 or 403](bugs/catalog/the-java-client-replayed-an-old-refusal.md) | 2027-01-06 | fixed | N23 |
 | [The Python client gave up a live pin after an outage](bugs/catalog/python-gave-up-a-live-pin-after-an-outage.md) | 2027-01-06 | fixed | N111 |
@@ -345,13 +357,16 @@
 | [Calls did not outlast a fault](bugs/catalog/calls-did-not-outlast-a-fault.md) | 2027-01-08 | fixed |  |
 | [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
 | [A bug in one request could stop every voter](bugs/catalog/a-bug-in-one-request-could-stop-every-voter.md) | 2027-01-09 | open | K29 |
+| [A busy namespace costs another its long pin](bugs/catalog/a-busy-namespace-costs-another-its-long-pin.md) | 2027-01-09 | open | suspects/22, K50 |
+| [A dropped table's stores were forgotten](bugs/catalog/a-dropped-tables-stores-were-forgotten.md) | 2027-01-09 | fixed | suspects/24, K41 |
+| [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | open | suspects/25, K22 |
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
-| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40 |
+| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | fixed | rows/40 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
-| [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | open | core/90 |
+| [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | fixed | core/90 |
 | [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
@@ -414,11 +429,11 @@
 | [A dollar sign in a name cost a text its Unicode spaces](bugs/queries/a-dollar-in-a-name-cost-a-text-its-unicode-spaces.md) | 2027-01-07 | fixed | N142 |
 | [A first file store of its own closed a table to the front](bugs/queries/a-first-own-file-store-closed-the-front.md) | 2027-01-07 | fixed | N144 |
 | [A forged frame ended the pool and the front](bugs/queries/a-forged-frame-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N204 |
-| [A forged manifest or footer could fill the heap](bugs/queries/a-forged-manifest-or-footer-could-fill-the-heap.md) | 2027-01-07 | open | N146 |
+| [A forged manifest or footer could fill the heap](bugs/queries/a-forged-manifest-or-footer-could-fill-the-heap.md) | 2027-01-07 | open | N146, queries/74 |
 | [A tenant's metadata file ended the pool and the front](bugs/queries/a-tenants-metadata-file-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N145 |
 | [DuckDB rewrote two rare filters wrongly](bugs/queries/duckdb-rewrote-two-rare-filters-wrongly.md) | 2027-01-07 | fixed | N147 |
 | [DuckDB's threads had no class loader](bugs/queries/duckdbs-threads-had-no-class-loader.md) | 2027-01-07 | fixed | N213 |
-| [Flink orders strings in two ways](bugs/queries/flink-orders-strings-in-two-ways.md) | 2027-01-07 | fixed |  |
+| [Flink orders strings in two ways](bugs/queries/flink-orders-strings-in-two-ways.md) | 2027-01-07 | open | N194, engines/17 |
 | [JDBC bound the next day](bugs/queries/jdbc-bound-the-next-day.md) | 2027-01-07 | fixed | N200 |
 | [JDBC read a nested date as a number](bugs/queries/jdbc-read-a-nested-date-as-a-number.md) | 2027-01-07 | fixed | N141 |
 | [JDBC rounded a decimal half as a double](bugs/queries/jdbc-rounded-a-decimal-half-as-a-double.md) | 2027-01-07 | fixed | N140 |
@@ -438,6 +453,7 @@
 | [A DELETE inside a nested comment ran](bugs/queries/a-delete-inside-a-nested-comment-ran.md) | 2027-01-09 | fixed | statements/01 |
 | [A busy front doubled rows that passed through the log](bugs/queries/a-busy-front-doubled-rows-that-passed-through-the-log.md) | 2027-01-09 | fixed |  |
 | [A busy front listed deleted files](bugs/queries/a-busy-front-listed-deleted-files.md) | 2027-01-09 | fixed | E15 |
+| [A dead row's inner field got Trino refused](bugs/queries/a-dead-rows-inner-field-refused-trino.md) | 2027-01-09 | fixed | engines/72 |
 | [A dead row's value refused Trino](bugs/queries/a-dead-row-refused-trino.md) | 2027-01-09 | fixed | engines/08 |
 | [A filter on a local Parquet file gave nulls](bugs/queries/a-filter-on-a-local-parquet-file-gave-nulls.md) | 2027-01-09 | fixed | statements/12 |
 | [A frozen runner kept its queries](bugs/queries/a-frozen-runner-kept-its-queries.md) | 2027-01-09 | fixed | faults/02 |
@@ -445,16 +461,24 @@
 | [A misread value inside an attached struct refused no engine](bugs/queries/an-attached-inner-value-refused-no-engine.md) | 2027-01-09 | fixed | engines/07 |
 | [A prepared INSERT filled other columns](bugs/queries/a-prepared-insert-filled-other-columns.md) | 2027-01-09 | fixed | statements/05 |
 | [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
+| [A purge deleted copies that a snapshot needed](bugs/queries/a-purge-deleted-copies-that-a-snapshot-needed.md) | 2027-01-09 | fixed | engines/63 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
 | [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
+| [A runner that froze as it started failed every query](bugs/queries/a-runner-that-froze-as-it-started-failed-every-query.md) | 2027-01-09 | fixed | statements/55 |
+| [A second change of schema gets the first one's copies](bugs/queries/a-second-change-of-schema-got-the-first-ones-copies.md) | 2027-01-09 | fixed | engines/56 |
+| [A star of the changed table was refused](bugs/queries/a-star-of-the-changed-table-was-refused.md) | 2027-01-09 | fixed | statements/78 |
 | [A statement gave up behind a slow one](bugs/queries/a-statement-gave-up-behind-a-slow-one.md) | 2027-01-09 | fixed | statements/13 |
+| [A statement read a whole corrected row store](bugs/queries/a-statement-read-a-whole-corrected-row-store.md) | 2027-01-09 | fixed |  |
 | [A statement that never ran was reported as in doubt](bugs/queries/a-statement-that-never-ran-was-in-doubt.md) | 2027-01-09 | fixed | statements/14 |
 | [A statement's nested values were garbled](bugs/queries/a-statements-nested-values-were-garbled.md) | 2027-01-09 | fixed | statements/06, statements/10 |
 | [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | fixed | rows/41 |
 | [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
+| [ADBC could not run a prepared statement with security](bugs/queries/adbc-could-not-run-a-prepared-statement-with-security.md) | 2027-01-09 | fixed | statements/97 |
 | [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | open | statements/11 |
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
+| [An absent column gets another field's statistics in the front](bugs/queries/an-absent-column-got-another-fields-statistics.md) | 2027-01-09 | fixed | engines/55 |
+| [An attached timestamp of infinity becomes null](bugs/queries/an-attached-timestamp-of-infinity-became-null.md) | 2027-01-09 | fixed | engines/58 |
 | [Changes of schema starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | fixed | outside/07, rows/43 |
 | [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | fixed | engines/51 |
 | [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | open | engines/52 |
@@ -462,6 +486,7 @@
 | [JDBC bound the day after a skipped midnight](bugs/queries/jdbc-bound-the-day-after-a-skipped-midnight.md) | 2027-01-09 | fixed | statements/08 |
 | [JDBC repeats the last batch for an empty one](bugs/queries/jdbc-repeats-a-batch-for-an-empty-one.md) | 2027-01-09 | open | statements/07 |
 | [JDBC runs a batch without parameters once](bugs/queries/jdbc-runs-a-batch-without-parameters-once.md) | 2027-01-09 | open | statements/16 |
+| [JSON text lost its escapes in an implicit cast](bugs/queries/json-text-lost-its-escapes-in-an-implicit-cast.md) | 2027-01-09 | fixed |  |
 | [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | fixed | rows/48 |
 | [One hung table stopped the front for all](bugs/queries/one-hung-table-stopped-the-front-for-all.md) | 2027-01-09 | fixed | rows/12 |
 | [Overlapping runs of `changes` repeated rows](bugs/queries/overlapping-runs-of-changes-repeated-rows.md) | 2027-01-09 | fixed | rows/10 |
@@ -469,20 +494,27 @@
 | [Prepared statements took every slot](bugs/queries/prepared-statements-took-every-slot.md) | 2027-01-09 | fixed | K39 |
 | [PyIceberg and Polars misread files from before a change of schema](bugs/queries/python-readers-misread-earlier-files.md) | 2027-01-09 | open | K12, engines/11, engines/04, engines/06, K43, engines/03 |
 | [PyIceberg lost -0.0 under IN](bugs/queries/pyiceberg-lost-negative-zero.md) | 2027-01-09 | fixed | engines/10 |
+| [PyIceberg misread a large store's old files](bugs/queries/pyiceberg-misread-a-large-stores-old-files.md) | 2027-01-09 | fixed | engines/70 |
+| [PyIceberg read a null list or map of structs as empty](bugs/queries/pyiceberg-read-a-null-list-as-empty.md) | 2027-01-09 | fixed | K13, engines/02 |
 | [Rows of VALUES changed each other](bugs/queries/rows-of-values-changed-each-other.md) | 2027-01-09 | fixed | statements/03 |
 | [Spark could not describe a table in full](bugs/queries/spark-could-not-describe-a-table.md) | 2027-01-09 | fixed | engines/09 |
 | [Statements bound as queries](bugs/queries/statements-bound-as-queries.md) | 2027-01-09 | fixed | statements/17, leads/07 |
 | [Stock Trino fails on `$entries`](bugs/queries/trino-cannot-list-entries.md) | 2027-01-09 | open | engines/13 |
-| [Stock engines keep faults of their own behind the front](bugs/queries/stock-engines-keep-faults-of-their-own.md) | 2027-01-09 | open | K13, engines/02, engines/05, engines/12, engines/15, K14, engines/16 |
+| [Stock engines keep faults of their own behind the front](bugs/queries/stock-engines-keep-faults-of-their-own.md) | 2027-01-09 | open | engines/05, engines/12, engines/15, K14, engines/16 |
 | [The Python client raised an error for a saved commit](bugs/catalog/python-raised-an-error-for-a-saved-commit.md) | 2027-01-09 | fixed | statements/50 |
+| [The front failed on a deleted bad record](bugs/queries/the-front-failed-on-a-deleted-bad-record.md) | 2027-01-09 | fixed | K43 |
+| [The front refuses a large attached table's field ids](bugs/queries/the-front-refuses-a-large-tables-field-ids.md) | 2027-01-09 | open | engines/71 |
+| [The front's copy made an added list empty in PyIceberg](bugs/queries/a-copy-made-an-added-list-empty.md) | 2027-01-09 | fixed |  |
 | [The plugins failed on attached codecs](bugs/queries/the-plugins-failed-on-attached-codecs.md) | 2027-01-09 | fixed | engines/50 |
 | [The word "from" split a batch](bugs/queries/the-word-from-split-a-batch.md) | 2027-01-09 | fixed | statements/09 |
 | [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | fixed | engines/59 |
 | [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
+| [Verify reported a gap in a log that returned](bugs/queries/verify-reported-a-gap-in-a-log-that-returned.md) | 2027-01-09 | fixed | core/30 |
 | [`changes --parquet` wrote every struct as nulls](bugs/queries/changes-wrote-structs-as-nulls.md) | 2027-01-09 | fixed | newcomer/07 |
 | [`changes` did not notice a salvage](bugs/queries/changes-missed-a-salvage.md) | 2027-01-09 | fixed | K10 |
 | [`fedcat sql` waited for ever for a silent server](bugs/queries/fedcat-sql-waited-for-a-silent-server.md) | 2027-01-09 | fixed | faults/03 |
 | [`verify` failed sound tables](bugs/queries/verify-failed-sound-tables.md) | 2027-01-09 | fixed | rows/18, outside/14, rows/11 |
+| [`verify` forgot a detached row store's loss](bugs/queries/verify-forgot-a-detached-row-stores-loss.md) | 2027-01-09 | fixed | core/71 |
 | [`verify` passed a table that had lost rows](bugs/queries/verify-passed-lost-rows.md) | 2027-01-09 | fixed | rows/14, leads/06, K21 |
 
 ## Bugs: recovery
@@ -576,38 +608,53 @@
 | [An upgrade by backup lost later writes](bugs/recovery/an-upgrade-by-backup-lost-later-writes.md) | 2027-01-08 | fixed |  |
 | [A catalog that went back over a relocation went on at the old location](bugs/recovery/a-forgotten-relocation-went-unnoticed.md) | 2027-01-09 | fixed | recovery/05 |
 | [A catalog that went back stops its backups](bugs/recovery/a-catalog-that-went-back-stops-its-backups.md) | 2027-01-09 | fixed | recovery/69 |
-| [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | open | recovery/85 |
+| [A change after the last backup of format 8 was lost](bugs/recovery/a-change-after-the-last-backup-of-format-8-was-lost.md) | 2027-01-09 | fixed | core/08, K5 |
+| [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | fixed | recovery/85 |
+| [A collector keeps what a salvage has discarded](bugs/recovery/a-collector-keeps-what-a-salvage-has-discarded.md) | 2027-01-09 | fixed | recovery/87 |
+| [A damaged file of graves stopped a table despite its twin](bugs/recovery/a-damaged-file-of-graves-stopped-a-table-despite-its-twin.md) | 2027-01-09 | fixed | keyed/37 |
+| [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
-| [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | open | leads/68 |
+| [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | fixed | leads/68 |
 | [A field that a salvage had forgotten read as null under a later backup](bugs/recovery/a-field-that-a-salvage-forgot-read-as-null.md) | 2027-01-09 | fixed | simulation/2 |
 | [A first backup with `--copy` made no notices necessary](bugs/recovery/a-casual-copy-made-no-notices-necessary.md) | 2027-01-09 | fixed | recovery/18 |
 | [A former location was never freed after a restore](bugs/recovery/a-former-location-was-never-freed-after-a-restore.md) | 2027-01-09 | fixed | recovery/21 |
 | [A keyed table dropped the export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | fixed | recovery/61 |
+| [A later table with relative locations is in no export](bugs/recovery/a-later-table-with-relative-locations-is-in-no-export.md) | 2027-01-09 | fixed | recovery/98 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
 | [A purge passed a kept file that had the row](bugs/recovery/a-purge-passed-a-kept-file.md) | 2027-01-09 | fixed | recovery/44 |
 | [A purge passed rows that a restore kept](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | fixed | recovery/65 |
-| [A relocation leaves a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | open | leads/65 |
+| [A purge passes a lost table's kept files](bugs/recovery/a-purge-passes-a-lost-tables-kept-files.md) | 2027-01-09 | fixed | recovery/95 |
+| [A relocation leaves a lost table's rows behind](bugs/recovery/a-relocation-leaves-a-lost-tables-rows-behind.md) | 2027-01-09 | fixed | recovery/97 |
+| [A relocation left a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | fixed | leads/65 |
 | [A relocation left a log's unpublished records behind](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | fixed | recovery/62 |
 | [A relocation took a copy without the kept rows, or without some data files](bugs/recovery/a-relocation-took-an-incomplete-copy.md) | 2027-01-09 | fixed | recovery/17, recovery/28 |
+| [A repeated ingest doubled a later table's rows](bugs/recovery/a-repeated-ingest-doubles-a-later-tables-rows.md) | 2027-01-09 | fixed | recovery/93 |
 | [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | fixed | leads/62 |
+| [A repeated load revives a deleted row unnoticed](bugs/recovery/a-repeated-load-revives-a-deleted-row-unnoticed.md) | 2027-01-09 | fixed | recovery/99 |
 | [A repeated relocation put confirmed deletions in doubt](bugs/recovery/a-repeated-relocation-put-deletions-in-doubt.md) | 2027-01-09 | fixed | recovery/46 |
-| [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | open | leads/60 |
+| [A restored copy shut out an idle catalog](bugs/recovery/a-restored-copy-shut-out-an-idle-catalog.md) | 2027-01-09 | fixed | recovery/35, K42 |
+| [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | fixed | leads/60 |
+| [A salvage stopped the loads of a table without a log](bugs/recovery/a-salvage-stops-the-loads-of-a-table-without-a-log.md) | 2027-01-09 | fixed | recovery/94 |
 | [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
+| [A second restore exports discarded rows again](bugs/recovery/a-second-restore-exports-discarded-rows-again.md) | 2027-01-09 | fixed | recovery/96 |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
-| [A table that a restore lost holds its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | open | leads/64 |
+| [A table that a restore lost held its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | fixed | leads/64 |
 | [After a salvage, a repeated load added nothing](bugs/recovery/a-load-after-a-salvage-was-skipped.md) | 2027-01-09 | fixed | recovery/22 |
 | [After a salvage, the export offered records that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | fixed | recovery/66 |
-| [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | open | recovery/40 |
+| [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | fixed | recovery/40 |
 | [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | fixed | core/60 |
 | [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | fixed | core/61 |
+| [An emptied voter backed up into an empty mount point](bugs/recovery/an-emptied-voter-backed-up-into-an-empty-mount-point.md) | 2027-01-09 | fixed |  |
 | [An export called a row missing that a record had deleted](bugs/recovery/an-export-revived-a-row-that-a-record-had-deleted.md) | 2027-01-09 | fixed | keyed/12 |
-| [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | open | leads/61 |
-| [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | open | leads/67 |
+| [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | fixed | leads/61 |
+| [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | fixed | leads/67 |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
-| [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | open | recovery/42 |
+| [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | open | recovery/25, recovery/33 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
+| [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
 | [One lost dead file lost the table](bugs/recovery/one-lost-dead-file-lost-the-table.md) | 2027-01-09 | fixed | recovery/32, K2 |
 | [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
 | [The export called a new log's live row deleted](bugs/recovery/the-export-called-a-new-logs-row-deleted.md) | 2027-01-09 | fixed | recovery/49 |
@@ -618,10 +665,12 @@
 | [The export misjudged a load that was repeated after the restore](bugs/recovery/the-export-misjudged-a-repeated-load.md) | 2027-01-09 | fixed | recovery/47, recovery/48 |
 | [The export read kept records by a mapping that they never had](bugs/recovery/the-export-read-old-records-by-the-present-mapping.md) | 2027-01-09 | fixed | recovery/06, recovery/07 |
 | [The export undid a correction to null](bugs/recovery/export-undoes-a-correction-to-null.md) | 2027-01-09 | fixed | recovery/60 |
-| [The guide to purges said to erase metadata that the table needs](bugs/recovery/the-guide-to-purges-said-to-erase-needed-metadata.md) | 2027-01-09 | open | recovery/45 |
+| [The export withholds updated rows without a key](bugs/recovery/the-export-withholds-updated-rows-without-a-key.md) | 2027-01-09 | fixed | recovery/91 |
+| [The guide to purges said to erase metadata that the table needs](bugs/recovery/the-guide-to-purges-said-to-erase-needed-metadata.md) | 2027-01-09 | fixed | recovery/45 |
 | [The health hid a quarantine](bugs/recovery/the-health-hid-a-quarantine.md) | 2027-01-09 | fixed | newcomer/04 |
-| [The rows of a later table without a file store are in no export](bugs/recovery/a-later-table-without-files-is-in-no-export.md) | 2027-01-09 | open | recovery/86 |
+| [The rows of a later table without a file store are in no export](bugs/recovery/a-later-table-without-files-is-in-no-export.md) | 2027-01-09 | fixed | recovery/86 |
 | [The rows of a table that was created after the backup were in no export](bugs/recovery/a-table-from-after-the-backup-was-in-no-export.md) | 2027-01-09 | fixed | newcomer/03 |
+| [Verify refuses a table in quarantine](bugs/recovery/verify-refuses-a-table-in-quarantine.md) | 2027-01-09 | fixed | recovery/92 |
 | [`backup check` missed a living catalog's ingests into the log](bugs/recovery/check-passes-a-log-that-the-old-catalog-still-writes.md) | 2027-01-09 | fixed | recovery/67 |
 | [`backup check` passed a reused key whose notice was lost with the holds](bugs/recovery/a-notice-was-lost-with-the-holds.md) | 2027-01-09 | fixed | recovery/19, K20 |
 | [`backup check` stopped reading a lane at a record that did not fit](bugs/recovery/the-check-stopped-at-a-bad-record.md) | 2027-01-09 | fixed | recovery/27 |
@@ -664,9 +713,18 @@
 | [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-the-trimming-of-a-log.md) | 2027-01-07 | open | C24 |
 | [Each change of credentials left a store's client open](bugs/security/changed-credentials-left-a-client-open.md) | 2027-01-07 | fixed | N135 |
 | [One tenant filled the front's heap](bugs/security/one-tenant-filled-the-fronts-heap.md) | 2027-01-07 | fixed | N160 |
+| [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-a-logs-trimming.md) | 2027-01-09 | fixed | security/20 |
+| [A long row of a row store ended the front](bugs/security/a-long-row-of-a-row-store-ended-the-front.md) | 2027-01-09 | fixed | queries/94 |
 | [A pool's key redefined a followed source](bugs/security/a-pools-key-redefined-a-followed-source.md) | 2027-01-09 | fixed | core/06 |
+| [A principal kept a SQL server starting runners](bugs/security/a-principal-kept-a-sql-server-starting-runners.md) | 2027-01-09 | fixed | K26 |
+| [A principal used up another's request id](bugs/security/a-principal-used-up-anothers-request-id.md) | 2027-01-09 | fixed | suspects/18, K27 |
+| [A purge left a SQL server's copy](bugs/security/a-purge-left-a-sql-servers-copy.md) | 2027-01-09 | fixed | rows/20, K47 |
+| [A runner had all the server's secrets](bugs/security/a-runner-had-all-the-servers-secrets.md) | 2027-01-09 | open | suspects/20, K28 |
 | [A statement stored rows from a forged cache](bugs/security/a-statement-stored-rows-from-a-forged-cache.md) | 2027-01-09 | fixed | core/04, K24 |
 | [A tenant used the pool's credential for a lake](bugs/security/a-tenant-used-the-pools-credential-for-a-lake.md) | 2027-01-09 | fixed | core/07 |
+| [A tenant's pipe blocks a thread](bugs/security/a-tenants-pipe-blocks-a-thread.md) | 2027-01-09 | open | suspects/26, K25 |
+| [A writer of the cache forged a query's answer](bugs/security/a-writer-of-the-cache-forged-a-querys-answer.md) | 2027-01-09 | fixed | core/70 |
+| [A writer of the cache forges a stock engine's answer](bugs/security/a-writer-of-the-cache-forges-a-stock-engines-answer.md) | 2027-01-09 | open | engines/74, K24 |
 | [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | open | K26 |
 
 ## Bugs: stores
@@ -724,21 +782,26 @@
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
 | [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
 | [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | fixed | outside/59 |
+| [A default that stood for a null was stored](bugs/stores/a-default-that-stood-for-a-null-was-stored.md) | 2027-01-09 | open | keyed/83, keyed/84 |
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
+| [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
 | [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | open | K15, outside/19 |
 | [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16 |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
 | [A note's writer failed when a quicker one replaced the note](bugs/stores/a-notes-writer-failed-when-another-replaced-it.md) | 2027-01-09 | fixed | simulation/30 |
+| [A partition of fixed bytes from Iceberg's Java library was refused](bugs/stores/a-partition-of-fixed-bytes-from-java-was-refused.md) | 2027-01-09 | fixed | K46 |
 | [A path through `payload` nulled the other columns](bugs/stores/a-path-through-payload-nulled-other-columns.md) | 2027-01-09 | fixed | keyed/51 |
 | [A proxy's 404 set sound records aside](bugs/stores/a-proxys-404-set-sound-records-aside.md) | 2027-01-09 | fixed | rows/01, outside/04 |
 | [A record with both the key and the path `m.ts` failed under a format](bugs/stores/a-key-beside-its-path-failed-under-a-format.md) | 2027-01-09 | fixed | K46 |
 | [A record's own scale and unit were ignored](bugs/stores/a-records-own-scale-and-unit-were-ignored.md) | 2027-01-09 | fixed | keyed/18 |
 | [A snapshot's rows lost their values in the order's columns](bugs/stores/a-snapshot-erased-the-orders-values.md) | 2027-01-09 | fixed | keyed/19 |
+| [A sound Avro record under a dotted key was set aside](bugs/stores/a-sound-avro-record-under-a-dotted-key-was-set-aside.md) | 2027-01-09 | fixed | outside/65 |
 | [A table with a partition of fixed bytes was refused](bugs/stores/a-partition-of-fixed-bytes-was-refused.md) | 2027-01-09 | fixed | outside/15 |
 | [A tombstone missed its row, or took another](bugs/stores/a-tombstone-missed-its-row.md) | 2027-01-09 | fixed | keyed/16, keyed/26, leads/04 |
 | [A tombstone with an optional Avro key deleted nothing](bugs/stores/a-tombstone-with-an-optional-avro-key-deleted-nothing.md) | 2027-01-09 | fixed | outside/58 |
+| [A topic's floor was lost with its holds](bugs/stores/a-topics-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed |  |
 | [A truncated log could not be attached again](bugs/stores/a-truncated-log-could-not-be-attached-again.md) | 2027-01-09 | fixed | rows/44 |
 | [A wrong total refused a sound attached table](bugs/stores/a-wrong-total-refused-an-attached-table.md) | 2027-01-09 | fixed | again/03 |
 | [An added column hid the owner's values](bugs/stores/an-added-column-hid-an-owners-values.md) | 2027-01-09 | fixed | K17 |
@@ -751,8 +814,12 @@
 | [An upgrade turned an inner field into a retired one](bugs/stores/an-upgrade-turned-an-inner-field-into-a-retired-one.md) | 2027-01-09 | fixed | outside/62 |
 | [Another inner field took a dropped one's place](bugs/stores/another-inner-field-took-a-dropped-ones-place.md) | 2027-01-09 | fixed | outside/61 |
 | [Equality deletes by a dropped column were refused](bugs/stores/equality-deletes-by-a-dropped-column-were-refused.md) | 2027-01-09 | fixed | outside/16 |
+| [Garbage stopped a partition before a registry without GUIDs](bugs/stores/garbage-stopped-a-partition-before-a-registry-without-guids.md) | 2027-01-09 | fixed | outside/63 |
 | [Inner fields of an attached table went by name](bugs/stores/inner-fields-of-attached-tables-went-by-name.md) | 2027-01-09 | fixed | outside/02, outside/03, outside/08, outside/09, outside/10, outside/55 |
+| [Nanoseconds beside split bytes failed a query](bugs/stores/nanoseconds-beside-split-bytes-failed.md) | 2027-01-09 | fixed |  |
 | [Old schemas piled up until a table could not be read](bugs/stores/old-schemas-piled-up.md) | 2027-01-09 | fixed | stress/03 |
+| [One attached map stops other tables for good](bugs/stores/one-attached-map-stopped-other-tables.md) | 2027-01-09 | fixed | engines/57 |
+| [Protobuf other than proto3 gave other values](bugs/stores/protobuf-other-than-proto3-gave-other-values.md) | 2027-01-09 | fixed | outside/64 |
 | [Protobuf types that a registry knows by itself were not read](bugs/stores/protobuf-types-that-a-registry-knows-were-not-read.md) | 2027-01-09 | fixed | outside/05, outside/06 |
 | [Protobuf's JSON values were misread](bugs/stores/protobufs-json-values-were-misread.md) | 2027-01-09 | fixed | outside/12, outside/18 |
 | [Rows were cached in an empty mount point](bugs/stores/rows-were-cached-in-an-empty-mount-point.md) | 2027-01-09 | fixed | newcomer/02 |
@@ -824,37 +891,56 @@
 | [A bad record that had been moved to a file stayed in the store](bugs/workers/a-moved-bad-record-stayed.md) | 2027-01-08 | fixed |  |
 | [A renamed directory doubled a load](bugs/workers/a-renamed-directory-doubled-a-load.md) | 2027-01-08 | fixed |  |
 | [Counting in turns weakened two guards, and an inbox corrected only some rows](bugs/workers/guards-that-were-counted-in-turns.md) | 2027-01-08 | fixed |  |
+| [A busy owner starved a screening publisher](bugs/workers/a-busy-owner-starved-a-screening-publisher.md) | 2027-01-09 | fixed | outside/31 |
+| [A busy owner stopped the trimming of a log](bugs/workers/a-busy-owner-stopped-the-trimming-of-a-log.md) | 2027-01-09 | fixed | outside/30 |
 | [A cached file lacked live rows](bugs/workers/a-cached-file-lacked-live-rows.md) | 2027-01-09 | fixed | rows/13, rows/04, rows/03, K11 |
 | [A catalog that went back deleted a confirmed load](bugs/workers/edits-left-no-evidence-in-their-store.md) | 2027-01-09 | fixed | recovery/01, recovery/02 |
+| [A change of key across two rounds lost a long array](bugs/workers/a-change-of-key-across-two-rounds-lost-a-long-array.md) | 2027-01-09 | fixed |  |
 | [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
 | [A collector freed deleted rows before it had noted its search](bugs/workers/a-collector-freed-deleted-rows-before-its-proof-was-saved.md) | 2027-01-09 | fixed | faults/05 |
+| [A collector freed the right copy of altered rows](bugs/workers/a-collector-freed-the-right-copy-of-altered-rows.md) | 2027-01-09 | fixed | recovery/37 |
 | [A collector with a list of locations trimmed the records of a table that the list left out](bugs/workers/a-collector-passed-over-a-real-reader-of-its-log.md) | 2027-01-09 | fixed | K1 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
-| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, K7 |
+| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | fixed | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
-| [A delete was taken for a deferred key's](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | open | keyed/34 |
+| [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
 | [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21, inputs/32 |
+| [A keyed table was thought to wait for ever in a pool without room](bugs/workers/a-keyed-table-was-thought-to-wait-in-a-small-pool.md) | 2027-01-09 | fixed | K35 |
+| [A killed pool hid events for longer than its claims](bugs/workers/a-killed-pool-hid-events-for-longer-than-its-claims.md) | 2027-01-09 | fixed | suspects/23, K33 |
 | [A late read doubled a key](bugs/workers/a-late-read-doubled-a-key.md) | 2027-01-09 | fixed | faults/42 |
 | [A link lost a partition's value](bugs/workers/a-link-lost-a-partitions-value.md) | 2027-01-09 | fixed | inputs/02, inputs/03, inputs/04 |
+| [A linked file was loaded twice](bugs/workers/a-linked-file-is-loaded-twice.md) | 2027-01-09 | fixed | inputs/44 |
+| [A load forgot all but its last 20,000 files](bugs/workers/a-load-forgot-all-but-its-last-20000-files.md) | 2027-01-09 | fixed | inputs/76, K18 |
 | [A load mistook a directory's values](bugs/workers/a-load-mistook-a-directorys-values.md) | 2027-01-09 | fixed | inputs/06, inputs/07 |
+| [A load skipped another file of equal bytes](bugs/workers/a-load-skipped-another-file-of-equal-bytes.md) | 2027-01-09 | fixed | inputs/77, K23 |
 | [A load under a name was forgotten](bugs/workers/a-load-under-a-name-was-forgotten.md) | 2027-01-09 | fixed | inputs/20, inputs/25 |
+| [A log that was attached again after a gap was kept](bugs/workers/a-log-that-was-resumed-after-a-gap-was-kept.md) | 2027-01-09 | fixed | stores/72 |
+| [A long array in a plain string column turned null](bugs/workers/a-long-array-in-a-string-turned-null.md) | 2027-01-09 | fixed |  |
 | [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
-| [A purge did not say that remembered deletes keep their order](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | open | leads/11, leads/85 |
+| [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
 | [A purge left erased values in the bounds of manifests, indexes and heads](bugs/workers/a-purge-left-values-in-bounds.md) | 2027-01-09 | fixed | rows/06, rows/07 |
 | [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
+| [A purge offered no way to erase the order of remembered deletes](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | fixed | leads/11, leads/85 |
 | [A purge succeeded while a row store or a former location still had the row](bugs/workers/a-purge-took-unsearched-places-for-empty.md) | 2027-01-09 | fixed | rows/08, rows/17, leads/13 |
 | [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | fixed | keyed/52 |
+| [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
+| [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
-| [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | open | rows/42 |
+| [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | fixed | rows/42 |
 | [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | fixed | rows/49 |
+| [A snapshot mended no row that was completed before the upgrade](bugs/workers/a-snapshot-mended-no-row-that-was-completed-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/39 |
+| [A source's text was taken for Debezium's placeholder](bugs/workers/a-text-was-taken-for-the-placeholder.md) | 2027-01-09 | fixed | keyed/82 |
+| [A spaced CSV file was doubled across the upgrade](bugs/workers/a-spaced-csv-is-doubled-across-the-upgrade.md) | 2027-01-09 | fixed | inputs/43 |
 | [A stopped lane's backlog starved the other lanes](bugs/workers/a-stopped-lanes-backlog-starved-the-others.md) | 2027-01-09 | fixed | keyed/32 |
+| [A stopped lane's older record replaced a newer one](bugs/workers/a-stopped-lanes-older-record-won.md) | 2027-01-09 | fixed | keyed/81 |
 | [A struct's field in another case became null](bugs/workers/a-structs-field-in-another-case-became-null.md) | 2027-01-09 | fixed | inputs/01, inputs/26 |
+| [A table from before the upgrade could not be keyed again](bugs/workers/a-table-from-before-the-upgrade-could-not-be-keyed-again.md) | 2027-01-09 | fixed | core/31 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
@@ -864,19 +950,24 @@
 | [An input without a name was refused](bugs/workers/an-input-without-a-name-was-refused.md) | 2027-01-09 | fixed | inputs/31 |
 | [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
+| [An overlap between two traces doubles rows](bugs/workers/an-overlap-between-two-traces-doubles-rows.md) | 2027-01-09 | open | inputs/78 |
 | [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | fixed | rows/46 |
 | [Bad records were published dead after their upload had failed](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | fixed | faults/45 |
 | [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
 | [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
 | [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
+| [Dropped columns starved a statement](bugs/workers/dropped-columns-starved-a-statement.md) | 2027-01-09 | fixed | rows/97 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
 | [One hung read stopped every later reader](bugs/workers/one-hung-read-stopped-every-later-reader.md) | 2027-01-09 | fixed | rows/15 |
+| [One slow count kept the health wrong](bugs/workers/one-slow-count-kept-the-health-wrong.md) | 2027-01-09 | fixed | newcomer/06 |
 | [Parquet values were changed to fit](bugs/workers/parquet-values-were-changed-to-fit.md) | 2027-01-09 | fixed | inputs/17 |
 | [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
 | [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
 | [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
 | [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
 | [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |
+| [The health omitted bad records that had been published](bugs/workers/the-health-omitted-published-bad-records.md) | 2027-01-09 | fixed | rows/19, K45 |
+| [With the guide's connector settings alone, long arrays stopped a lane](bugs/workers/the-guides-connector-left-long-arrays-out.md) | 2027-01-09 | fixed | keyed/05 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |

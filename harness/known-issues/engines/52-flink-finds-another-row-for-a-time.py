@@ -1,12 +1,6 @@
 #!/usr/bin/env python3
-"""Through the front, Flink answers `WHERE opens = TIME '01:02:03.5'` with the row of 01:02:03, and misses the right one. It does so on
-a plain Iceberg
-table too, but the front does not refuse it, and no page names it.
-Breaks P146.
-Cause: Flink takes the column for a TIME(0), and the filter's constant loses its fraction. MisreadValues counts only times that are
-finer than
-milliseconds.
-In the control, the time is 01:02:04.
+"""A table holds only whole seconds. Through the front, Flink answers `WHERE opens = TIME '01:02:03.5'` with the row of 01:02:03.
+Cause: Flink takes the column for a TIME(0) and cuts the constant, which the front never sees. The control asks for 01:02:04.
 """
 
 import subprocess
@@ -39,6 +33,6 @@ assert (
 )
 wanted = "01:02:04" if CONTROL else "01:02:03.5"
 create("t.calls", {"id": "long", "opens": "time"})
-ingest("t.calls", [{"id": 1, "opens": wanted}, {"id": 2, "opens": "01:02:03"}])
+ingest("t.calls", [{"id": 2, "opens": "01:02:03"}])
 got = flink(f"SELECT id FROM front.t.calls WHERE opens = TIME '{wanted}'")
-judge("Flink's ids, unless it is refused", "1", "1" if "fedcat refuses Flink" in got and not CONTROL else got)
+judge("Flink's ids", [], got.split())

@@ -3,10 +3,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.model.access.Identity;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
@@ -38,7 +40,14 @@ final class StateMachine {
                 tick(Duration.ofHours(1).toMillis());
             }
         } else {
+            // A table that keeps changing is kept as objects.
+            for (int n = 0; n < 100; n++) {
+                String name = n == 0 ? "_warehouse" : "c" + n;
+                save(new Alter(TABLE, catalog.version(), List.of(new SchemaEdit.Add(name, ColumnType.parse("long")))));
+            }
             flip(catalog, amount, Collections.newSetFromMap(new IdentityHashMap<>()));
+            // This drops what was decoded before the flip.
+            System.gc();
         }
         try {
             System.out.println(drops ? catalog.retention(TABLE) : catalog.cut(List.of(TABLE)));
@@ -56,16 +65,18 @@ final class StateMachine {
         catalog = catalog.apply(new Command.Submit(catalog.clockMs(), id, 0, Commit.of("test", change), Identity.ANYONE)).catalog();
     }
 
-    /** Flips those bits of the location's first letter, wherever the object holds it. */
+    /** Flips those bits of a letter in a column's name, wherever the object holds it. */
     private static void flip(Object object, int bits, Set<Object> seen) throws IllegalAccessException {
         if (object == null || object instanceof Class || !seen.add(object)) {
             return;
         }
         if (object instanceof byte[] bytes) {
-            int at = new String(bytes, ISO_8859_1).indexOf("/warehouse");
+            int at = new String(bytes, ISO_8859_1).indexOf("_warehouse");
             if (at >= 0) {
                 bytes[at + 1] ^= (byte) bits;
             }
+        } else if (object instanceof List<?> list && list.getClass().getModule().isNamed()) {
+            flip(list.toArray(), bits, seen);
         } else if (object instanceof Object[] items) {
             for (Object item : items) {
                 flip(item, bits, seen);

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A process that writes only below cache/, as a front may, replaces a cached copy of a log. A query then gives its values.
-Cause: only statements and workers ask who signed a cached file. Fronts cannot sign, and engines open files by their paths.
+"""A process that writes only below cache/, as a front may, replaces a cached copy of a log. A stock engine then gets its values.
+Cause: a front has only that right, so it cannot sign, and engines open files by their paths.
 The control leaves the cache alone."""
 
 import glob
@@ -8,7 +8,7 @@ import os
 
 import pyarrow
 import pyarrow.parquet
-from rig import CONTROL, main
+from rig import CONTROL, WORK, create, fedcat, ingest, judge, py_table, start_catalog, start_front
 
 
 def number(value):
@@ -41,16 +41,11 @@ def replace_notes(cache):
     open(index, "wb").write(listing + crc32c(listing))
 
 
-def test(rig):
-    rig.up()
-    rig.create("shop.orders")
-    rig.ingest("shop.orders", [{"id": i, "note": "true"} for i in range(2000)])
-    rig.run("renderer", "shop.orders", "--once")
-    [cache] = glob.glob(rig.place("shop.orders") + "/files/fedcat/*/cache")
-    if not CONTROL:
-        replace_notes(cache)
-    found = rig.sql("SELECT DISTINCT note FROM shop.orders")
-    return found != [{"note": "true"}], f"Expected only the true note; got {found}."
-
-
-main(test, 17120)
+start_catalog()
+create("shop.orders", {"id": "long", "note": "string"})
+ingest("shop.orders", [{"id": i, "note": "true"} for i in range(2000)])
+fedcat("renderer", "shop.orders", "--once")
+[directory] = glob.glob(f"{WORK}/**/fedcat/*/cache", recursive=True)
+if not CONTROL:
+    replace_notes(directory)
+judge("the notes", {"true"}, set(py_table(start_front(), "shop.orders").scan().to_arrow()["note"].to_pylist()))
