@@ -46,14 +46,16 @@ final class Writer {
     private record Reading(long clockMs, long takenAtNanos) {}
 
     private final Transport caller;
-    private final InFlightLimiter window = new InFlightLimiter(MAX_UNDER_WAY);
-    private final InFlightLimiter moversWindow = new InFlightLimiter(MAX_MOVES_UNDER_WAY);
+    private final InFlightLimiter window;
+    private final InFlightLimiter moversWindow;
     private final StandInIds standIns = new StandInIds();
     private volatile Reading reading = new Reading(0, System.nanoTime() - USABLE_READING_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 
     Writer(Transport caller) {
         this.caller = caller;
+        this.window = new InFlightLimiter(MAX_UNDER_WAY, caller);
+        this.moversWindow = new InFlightLimiter(MAX_MOVES_UNDER_WAY, caller);
     }
 
     CompletableFuture<RequestId> newId() {
@@ -64,8 +66,9 @@ final class Writer {
     }
 
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
+        long startedAtNanos = System.nanoTime();
         return newId().handle((id, failure) -> failure == null
-                        ? submit(id, request, true)
+                        ? submit(id, request, true, startedAtNanos)
                         : Reply.isDenial(failure)
                                 ? CompletableFuture.<Outcome<R>>failedFuture(failure)
                                 : CompletableFuture.completedFuture(Writer.<R>unknown(idForUnsent(failure), failure)))
@@ -98,16 +101,17 @@ final class Writer {
                 : standIns.next();
     }
 
-    private <R extends Receipt> CompletableFuture<Outcome<R>> submitStandIn(RequestId standIn, Request<R> request) {
+    private <R extends Receipt> CompletableFuture<Outcome<R>> submitStandIn(
+            RequestId standIn, Request<R> request, long startedAtNanos) {
         if (standIns.needsReading(standIn)) {
             return newId().thenAccept(fresh -> standIns.giveReading(standIn, fresh.bornMs()))
                     .handle((unused, failure) -> failure == null
-                            ? submitStandIn(standIn, request)
+                            ? submitStandIn(standIn, request, startedAtNanos)
                             : CompletableFuture.completedFuture(Writer.<R>unknown(standIn, failure)))
                     .thenCompose(outcome -> outcome);
         }
         return standIns.realId(standIn)
-                .map(id -> submit(id, request, false))
+                .map(id -> submit(id, request, false, startedAtNanos))
                 .orElseGet(() -> CompletableFuture.completedFuture(new Outcome.Unknown<>(
                         standIn,
                         true,
@@ -116,8 +120,14 @@ final class Writer {
 
     /** @param isNew whether nothing has been sent under the id before. If so, a 403 proves that the request did not apply */
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request, boolean isNew) {
+        return submit(id, request, isNew, System.nanoTime());
+    }
+
+    /** @param startedAtNanos when the caller asked, so that a wait for the clock counts towards the timeout */
+    private <R extends Receipt> CompletableFuture<Outcome<R>> submit(
+            RequestId id, Request<R> request, boolean isNew, long startedAtNanos) {
         if (StandInIds.isStandIn(id)) {
-            return submitStandIn(id, request);
+            return submitStandIn(id, request, startedAtNanos);
         }
         byte[] submission;
         try {
@@ -125,7 +135,7 @@ final class Writer {
         } catch (CatalogException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
-        return sendInTurn(id, request, submission).handle((reply, failure) -> {
+        return sendInTurn(id, request, submission, startedAtNanos).handle((reply, failure) -> {
             if (failure != null) {
                 return unknown(id, failure);
             }
@@ -135,15 +145,14 @@ final class Writer {
         });
     }
 
-    private CompletableFuture<Reply> sendInTurn(RequestId id, Request<?> request, byte[] submission) {
-        long startedAtNanos = System.nanoTime();
+    private CompletableFuture<Reply> sendInTurn(
+            RequestId id, Request<?> request, byte[] submission, long startedAtNanos) {
         Supplier<CompletableFuture<Reply>> call =
                 () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
         if (!(request instanceof Commit || request instanceof AcquireClaim)) {
             return call.get();
         }
-        return (request.byMover() ? moversWindow : window)
-                .admit(id.bornMs(), () -> caller.hasTimeLeft(startedAtNanos), call);
+        return (request.byMover() ? moversWindow : window).admit(id.bornMs(), startedAtNanos, call);
     }
 
     /** Writes that start together share one reading. */

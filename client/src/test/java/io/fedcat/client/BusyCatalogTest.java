@@ -12,16 +12,23 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A writer neither starves nor loses its claim because answers come late. */
 class BusyCatalogTest {
+    private static final int MOVERS_WINDOW = 256;
     private static final long TTL_MS = 600_000;
     private static final long GRANTED_AT_MS = 1_000_000;
     private static final TableName TABLE = TableName.parse("shop.orders");
@@ -74,6 +81,41 @@ class BusyCatalogTest {
         catalog.next().timeOut();
 
         assertThat(young).isCompletedWithValueMatching(Outcome.Unknown.class::isInstance);
+    }
+
+    @Test
+    void theWaitForTheClockCountsTowardsAWritesTimeout() {
+        var write = writer.submit(ACQUIRE);
+        catalog.useUpTheTimeOfCallsSoFar();
+
+        catalog.tellTheTime(GRANTED_AT_MS);
+
+        assertThat(write).isCompletedWithValueMatching(Outcome.Unknown.class::isInstance);
+    }
+
+    @Test
+    void aWaitingWriteEndsAtItsTimeoutThoughLaterRetriesFillTheWindow() throws IOException, InterruptedException {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                FedcatClient client =
+                        FedcatClient.connect(ClientOptions.parse("http://127.0.0.1:" + silent.getLocalPort())
+                                .withTimeout(Duration.ofSeconds(5)))) {
+            Supplier<List<? extends Future<?>>> retries =
+                    () -> Stream.generate(() -> client.submit(RequestId.random(1), ACQUIRE))
+                            .limit(MOVERS_WINDOW)
+                            .toList();
+            var unused = retries.get();
+            Thread.sleep(500);
+            var young = client.submit(RequestId.random(2), ACQUIRE);
+            Thread.sleep(4000);
+            List<? extends Future<?>> later = retries.get();
+
+            assertThat(young.join()).isInstanceOf(Outcome.Unknown.class);
+            // Long enough for the call that made room for it to end, if it waited for one.
+            Thread.sleep(200);
+            assertThat(later.get(0).isDone())
+                    .as("a call has timed out that began 4 s later")
+                    .isFalse();
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.fedcat.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.client.transport.HeldCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -10,12 +11,12 @@ import org.junit.jupiter.api.Test;
 class InFlightLimiterTest {
     @Test
     void aLongLineWaitsForACallToEndHoweverItEnds() {
-        InFlightLimiter window = new InFlightLimiter(2);
+        InFlightLimiter window = new InFlightLimiter(2, new HeldCalls());
         CompletableFuture<Integer> first = new CompletableFuture<>();
-        CompletableFuture<Integer> failed = window.admit(0, () -> true, () -> first);
-        CompletableFuture<Integer> stuck = window.admit(0, () -> true, CompletableFuture::new);
+        CompletableFuture<Integer> failed = window.admit(0, System.nanoTime(), () -> first);
+        CompletableFuture<Integer> stuck = window.admit(0, System.nanoTime(), CompletableFuture::new);
         List<CompletableFuture<Integer>> line = IntStream.range(0, 50_000)
-                .mapToObj(i -> window.admit(0, () -> true, () -> CompletableFuture.completedFuture(i)))
+                .mapToObj(i -> window.admit(0, System.nanoTime(), () -> CompletableFuture.completedFuture(i)))
                 .toList();
         assertThat(line).noneMatch(CompletableFuture::isDone);
 

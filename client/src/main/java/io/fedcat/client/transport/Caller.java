@@ -186,6 +186,13 @@ public final class Caller implements Transport {
     }
 
     @Override
+    public void onceOutOfTime(long startedAtNanos, Runnable task) {
+        loop.execute(() -> {
+            var unused = loop.after(startedAtNanos + timeoutNanos - System.nanoTime(), NANOSECONDS, task);
+        });
+    }
+
+    @Override
     @SuppressWarnings("ReferenceEquality") // A call is known by its future.
     public CatalogException whyUnanswered(CompletableFuture<Reply> reply) {
         return Stream.concat(

@@ -41,6 +41,9 @@ public interface Transport {
 
     boolean hasTimeLeft(long startedAtNanos);
 
+    /** Runs a task once a call that started then has no time left. A transport whose calls never time out need not. */
+    default void onceOutOfTime(long startedAtNanos, Runnable task) {}
+
     /** What a call that is under way would fail with, if its time ran out now. */
     default CatalogException whyUnanswered(CompletableFuture<Reply> reply) {
         return ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time");

@@ -1,6 +1,9 @@
 package io.fedcat.client.transport;
 
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.OutcomeJson;
 import io.fedcat.model.request.Receipt;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** A catalog that answers no read, and each write only when the test says so. */
+/** A catalog that answers each call only when the test says so. */
 public final class HeldCalls implements Transport {
     public record Write(RequestId id, CompletableFuture<Reply> reply) {
         public void save(Receipt receipt, long clockMs) {
@@ -27,10 +30,16 @@ public final class HeldCalls implements Transport {
     }
 
     private final Queue<Write> writes = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Reply>> reads = new ArrayDeque<>();
     private long outOfTimeBeforeNanos = System.nanoTime();
 
     public Write next() {
         return writes.remove();
+    }
+
+    public void tellTheTime(long clockMs) {
+        byte[] clock = Json.write(new Clock(clockMs, clockMs, clockMs, clockMs, FormatLevel.NEWEST));
+        reads.remove().complete(new Reply(200, new Hints(clockMs, "", ""), clock));
     }
 
     public List<RequestId> underWay() {
@@ -51,6 +60,8 @@ public final class HeldCalls implements Transport {
             } else {
                 write.timeOut();
             }
+        } else {
+            reads.add(reply);
         }
         return reply;
     }
