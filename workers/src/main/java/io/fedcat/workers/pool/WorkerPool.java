@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,8 +138,9 @@ public final class WorkerPool implements AutoCloseable {
         try (scheduler) {
             Duration pause = Duration.ZERO;
             long lookAtNanos = System.nanoTime();
+            Sentry sentry = new Sentry(client, List.of());
             while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
-                if (System.nanoTime() - lookAtNanos < 0) {
+                if (System.nanoTime() - lookAtNanos < 0 && !sentry.findsAnAbandonedTable()) {
                     report();
                     continue;
                 }
@@ -148,7 +150,9 @@ public final class WorkerPool implements AutoCloseable {
                     Duration rest = found.tables().size() > FEW_TABLES
                             ? Duration.ofNanos(REST_PER_LISTING * (System.nanoTime() - beganNanos))
                             : Duration.ZERO;
-                    pause = look(found) ? Duration.ZERO : LOOK_EVERY;
+                    sentry = new Sentry(
+                            client, rest.isZero() ? List.of() : found.tables().values());
+                    pause = look(found, rest) ? Duration.ZERO : LOOK_EVERY;
                     lookAtNanos = System.nanoTime() + (pause.isZero() ? 0 : rest.toNanos());
                 } catch (CatalogException e) {
                     LOG.warn("Could not list the tables, and goes on with those that it has: {}", e.getMessage());
@@ -167,8 +171,13 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
-    /** Brings the pool in line with the catalog. Returns whether more tables wait to be claimed. */
-    private boolean look(Listed found) {
+    /**
+     * Brings the pool in line with the catalog. Returns whether more tables wait to be claimed.
+     *
+     * @param usableFor how long it may go on claiming the tables that were free in this listing
+     */
+    private boolean look(Listed found, Duration usableFor) {
+        long staleAtNanos = System.nanoTime() + usableFor.toNanos();
         Map<TableName, TableList.Entry> listed = found.tables();
         letGo(listed);
         dropped.collect(found.dropped());
@@ -176,14 +185,10 @@ public final class WorkerPool implements AutoCloseable {
         held.values().forEach(PooledTable::replaceLostJobs);
         refusedAtNanos.values().removeIf(at -> System.nanoTime() - at > RETRY_CLAIM_AFTER.toNanos());
         List<TableList.Entry> wanted = wanted(listed);
-        List<TableList.Entry> free =
-                wanted.stream().filter(table -> table.pool() == null).toList();
-        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
-        free.stream()
-                .limit(Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000))
-                .forEach(table ->
-                        attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name()))));
-        boolean more = free.size() > attempts.size();
+        Iterator<TableList.Entry> free =
+                wanted.stream().filter(table -> table.pool() == null).iterator();
+        int atOnce = Math.max(MAX_CLAIMS_PER_LOOK, listed.size() / 1000);
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = acquireNext(atOnce, free);
         takeOver(wanted, attempts);
         held.forEach((table, pooled) -> {
             if (pooled.needsAnotherClaim() && !refusedAtNanos.containsKey(table)) {
@@ -193,10 +198,24 @@ public final class WorkerPool implements AutoCloseable {
             }
         });
         attempts.forEach(this::adopt);
+        while (free.hasNext() && System.nanoTime() - staleAtNanos < 0 && stop.getCount() > 0) {
+            report();
+            acquireNext(atOnce, free).forEach(this::adopt);
+        }
         guests.look(listed.values().stream()
                 .filter(table -> !held.containsKey(table.name()))
                 .toList());
-        return more;
+        return free.hasNext();
+    }
+
+    private Map<TableName, CompletableFuture<Optional<Acquired>>> acquireNext(
+            int most, Iterator<TableList.Entry> free) {
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
+        while (attempts.size() < most && free.hasNext()) {
+            TableList.Entry table = free.next();
+            attempts.put(table.name(), acquire(definitionOf(table), false, guests.has(table.name())));
+        }
+        return attempts;
     }
 
     /** The tables that would even out the pools, and those that are stuck in other pools. */
