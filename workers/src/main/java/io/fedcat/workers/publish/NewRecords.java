@@ -1,6 +1,7 @@
 package io.fedcat.workers.publish;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,8 @@ record NewRecords(
             LogStore store, Table table, Block block, int fetches, Executor threads, Decoding.@Nullable Screen screen) {
         List<Integer> lanes = block.lanes().boxed().toList();
         List<BatchMemory> memory = sharesFor(Math.min(fetches, lanes.size()));
-        List<List<Integer>> groups = Slices.of(lanes, lane -> 1, (lanes.size() - 1) / memory.size() + 1);
+        List<List<Integer>> groups =
+                inGroups(lanes, table.source(block.source()).lanes(), memory.size());
         try {
             List<CompletableFuture<NewRecords>> started = IntStream.range(0, groups.size())
                     .mapToObj(i -> CompletableFuture.supplyAsync(
@@ -87,6 +90,15 @@ record NewRecords(
     @Override
     public void close() {
         memory.forEach(BatchMemory::close);
+    }
+
+    /** Lanes count by how much they show, besides their number, so that hot neighbours do not share the room of one fetch. */
+    static List<List<Integer>> inGroups(List<Integer> lanes, LaneBounds shown, int most) {
+        ToLongFunction<Integer> length = lane -> Math.min(
+                Integer.MAX_VALUE, shown.end().get(lane) - shown.start().get(lane));
+        long total = lanes.stream().mapToLong(length).sum();
+        long base = total / lanes.size() + 1;
+        return Slices.of(lanes, lane -> base + length.applyAsLong(lane), (total + base * lanes.size() - 1) / most + 1);
     }
 
     /**

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.cache.Block;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.workers.fixture.OnOneTable;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How a publisher takes in a backlog. */
@@ -70,6 +74,18 @@ class IntakeIT extends OnOneTable {
         Cover cover = shipments.stores().cache(shipments.table()).available(shipments.table());
         assertThat(cover.pieces()).singleElement().matches(piece -> piece.file().rows() == 17_000);
         assertThat(cover.gaps()).singleElement().matches(gap -> gap.range().length() == 3);
+    }
+
+    @Test
+    void hotNeighboursAreFetchedApart() {
+        List<Integer> lanes = IntStream.range(0, 256).boxed().toList();
+        LaneVector ends = LaneVector.of(
+                lanes.stream().mapToLong(lane -> lane < 3 ? 85_000 : 1000).toArray());
+        List<List<Integer>> groups =
+                NewRecords.inGroups(lanes, new LaneBounds(LaneVector.zeros(256), ends, LaneVector.zeros(256)), 8);
+
+        assertThat(groups).hasSizeLessThanOrEqualTo(8).noneMatch(group -> group.containsAll(List.of(0, 1, 2)));
+        assertThat(groups.stream().flatMap(List::stream)).containsExactlyElementsOf(lanes);
     }
 
     private Intake readingAhead(boolean publishes) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -62,6 +63,10 @@ final class TailFetch {
 
     /** @param end of its partition, just before the fetch */
     private record Lane(LaneRange shown, long end, Leader leader) {
+        long waiting() {
+            return end - shown.to();
+        }
+
         /** The new positions, which may be none, with the mark at their end. */
         LaneRange reachedBy(FetchedLane fetched) {
             return new LaneRange(
@@ -143,10 +148,12 @@ final class TailFetch {
         // A broker fills its reply in this order, so the lanes of a backlog take turns.
         Map<Integer, Long> turns = Map.copyOf(lastTurns);
         lanes.sort(Comparator.comparing(lane -> turns.getOrDefault(lane.shown().lane(), 0L)));
-        long eachAtMost = mostBytes / Math.min(4, lanes.size());
+        ToLongFunction<Lane> roomOf = roomOfEach(lanes, mostBytes);
         List<Wanted> wanted = lanes.stream()
-                .map(lane ->
-                        new Wanted(lane.leader(), lane.shown().to() - (isAnchored(lane.shown()) ? 1 : 0), eachAtMost))
+                .map(lane -> new Wanted(
+                        lane.leader(),
+                        lane.shown().to() - (isAnchored(lane.shown()) ? 1 : 0),
+                        roomOf.applyAsLong(lane)))
                 .toList();
         Map<Integer, PartitionData> replies =
                 topic.clients().withConnections(brokers -> brokers.committed(node, wanted, mostBytes));
@@ -156,6 +163,7 @@ final class TailFetch {
             LaneRange shown = lane.shown();
             PartitionData reply = replies.get(shown.lane());
             FetchedLane fetched = new FetchedLane(shown.to());
+            long eachAtMost = roomOf.applyAsLong(lane);
             if (reply == null || reply.logStartOffset() > shown.from() || contradicts(reply, lane)) {
                 tail.unsettled().add(shown.lane());
             } else if (!fetched.add(reply, Long.MAX_VALUE, room)
@@ -194,6 +202,13 @@ final class TailFetch {
         if (!wasFull || tail.grown().isEmpty()) {
             tail.unsettled().addAll(stuck);
         }
+    }
+
+    /** Any lane may fill a quarter of a reply. One that has more of what waits may fill up to three, or a hot lane would never catch up. */
+    private static ToLongFunction<Lane> roomOfEach(List<Lane> lanes, long mostBytes) {
+        double waiting = lanes.stream().mapToDouble(Lane::waiting).sum();
+        return lane -> Math.max(mostBytes / Math.min(4, lanes.size()), (long)
+                ((double) mostBytes * Math.min(0.75, (double) lane.waiting() / waiting)));
     }
 
     /** A reply ends with one of the broker's files, and a busy topic has a lane at such an end in most rounds. It gives the bytes fetched. */

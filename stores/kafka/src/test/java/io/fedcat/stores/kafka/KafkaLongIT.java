@@ -567,6 +567,20 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
+    void aHotLaneGetsMostOfATail() {
+        Fixture skewed = Fixture.of(SourceKind.LOG, broker.createTopic(topic + "-skewed", 4, Map.of()));
+        LogStore lanes = anotherProcess().log(skewed.table(), skewed.source());
+        List<Integer> all = List.of(0, 1, 2, 3);
+        all.forEach(lane -> lanes.append(lane, Collections.nCopies(lane == 0 ? 40 : 1, new byte[200_000])));
+        LaneBounds published = new LaneBounds(LaneVector.zeros(4), LaneVector.zeros(4), LaneVector.zeros(4));
+
+        assertThat(lanes.tail(published, all, 4 << 20).grown())
+                .hasSize(4)
+                .first()
+                .matches(hot -> hot.length() >= 14 && hot.length() < 20);
+    }
+
+    @Test
     void aTailGoesOnInTheBrokersNextFile() {
         Fixture small =
                 Fixture.of(SourceKind.LOG, broker.createTopic(topic + "-small", 2, Map.of("segment.bytes", "1048576")));
