@@ -34,18 +34,18 @@ record DiskReport(
     static final Comparator<DiskReport> BY_KNOWLEDGE = Comparator.comparing(DiskReport::stored)
             .thenComparing(report -> report.voters().size());
 
-    private static final long TIMEOUT_MS = 1000;
+    static final long TIMEOUT_MS = 1000;
 
     static CompletableFuture<DiskReport> ask(Network peers, Member node) {
-        return ask(peers, node, 0);
+        return ask(peers, node, 0, TIMEOUT_MS);
     }
 
     /** @param announced a new generation of the asker's witness, which the node records before it answers; 0 for none */
-    static CompletableFuture<DiskReport> ask(Network peers, Member node, long announced) {
+    static CompletableFuture<DiskReport> ask(Network peers, Member node, long announced, long timeoutMs) {
         byte[] query = announced == 0
                 ? new byte[0]
                 : new ByteWriter().number(announced).toArray();
-        return peers.call(node, MessageType.REPORT, query, TIMEOUT_MS).thenApply(DiskReport::decode);
+        return peers.call(node, MessageType.REPORT, query, timeoutMs).thenApply(DiskReport::decode);
     }
 
     static long announcedIn(byte[] query) {

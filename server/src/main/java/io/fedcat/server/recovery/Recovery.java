@@ -29,6 +29,8 @@ public final class Recovery {
     /** How long a round that only needs a majority waits for the remaining voters, which may be frozen or cut off. */
     private static final long STRAGGLERS_MS = 50;
 
+    private static final long FOR_THE_STARVED_MS = 5000;
+
     /** Any ordinary start waits this long, so it is not worth a warning. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -201,16 +203,30 @@ public final class Recovery {
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))
-                .map(node -> DiskReport.ask(peers, node, announced).thenAccept(report -> {
-                    answers.put(node, report);
-                    endSoonIfEnough(survey(answers), ended);
-                }))
+                .map(node -> DiskReport.ask(peers, node, announced, timeoutMsFor(node))
+                        .thenAccept(report -> {
+                            answers.put(node, report);
+                            endSoonIfEnough(survey(answers), ended);
+                        }))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> ended.complete(null));
         ended.thenRun(() -> {
             peers.loop().schedule(this::round, PAUSE_MS, MILLISECONDS);
             finish(survey(answers));
         });
+    }
+
+    /**
+     * Without a witness it needs every voter's answer in several rounds in a row, which a starved one seldom gives in time. So once all
+     * have answered, it waits longer for them. The last round lacks no voter meanwhile, so {@link #vouch} overlooks none.
+     */
+    private long timeoutMsFor(Member node) {
+        return !gate.isOpen()
+                        && !mayResume()
+                        && last.silent().isEmpty()
+                        && last.voters().contains(node)
+                ? FOR_THE_STARVED_MS
+                : DiskReport.TIMEOUT_MS;
     }
 
     private RecoveryRound survey(Map<Member, DiskReport> answers) {
