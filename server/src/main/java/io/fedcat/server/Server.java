@@ -15,6 +15,7 @@ import io.fedcat.server.election.ClassPreloader;
 import io.fedcat.server.election.LeaderFailureDetector;
 import io.fedcat.server.health.Capacities;
 import io.fedcat.server.health.HealthMonitor;
+import io.fedcat.server.health.ProcessorWatch;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
@@ -113,7 +114,8 @@ final class Server {
         Capacities capacities = new Capacities(config, disk::voters);
         capacities.start(
                 Path.of(config.dataDir()), () -> raft.machine().catalog().historyBytes());
-        HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk, capacities);
+        HealthMonitor health = new HealthMonitor(
+                config.member(), peers, gate, disk, capacities, new ProcessorWatch(raft.machine(), raft::handOverTo));
         Proposer proposer = new Proposer(
                 config,
                 raft,

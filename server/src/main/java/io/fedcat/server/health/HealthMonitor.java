@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks each other voter, ten times a second, how fast its disk is and which voters it reaches. From the answers it decides
+ * Asks each other voter, ten times a second, how fast its disk and its processor are, and which voters it reaches. From the answers it decides
  * whether this voter's disk has stalled, how much time elections need, and which voters must be called through a relay. It runs on the peer loop.
  */
 public final class HealthMonitor {
@@ -44,8 +44,12 @@ public final class HealthMonitor {
     /** An election's syncs of this length fit in the default election timeout. */
     private static final long USUAL_SYNC_MS = 50;
 
+    /** A voter of an earlier release does not tell its strain, and so is not handed the lead. */
+    private static final int UNTOLD_STRAIN = 100;
+
     /** @param reached the voters that had answered its sender lately */
-    private record Answer(VoterHealth sender, List<VoterHealth> reached, LogSummary log, long atCheck) {
+    private record Answer(
+            VoterHealth sender, List<VoterHealth> reached, LogSummary log, int strainPercent, long atCheck) {
         boolean reaches(Member voter) {
             return reached.stream().anyMatch(each -> each.name().equals(voter.name()));
         }
@@ -56,6 +60,7 @@ public final class HealthMonitor {
     private final RejoinGate gate;
     private final DiskState disk;
     private final Capacities capacities;
+    private final ProcessorWatch processor;
     private final StallDetector detector = new StallDetector();
 
     /** The last answer of each voter that can be reached directly. */
@@ -63,16 +68,30 @@ public final class HealthMonitor {
 
     private long checks;
 
-    public HealthMonitor(Member self, Peers peers, RejoinGate gate, DiskState disk, Capacities capacities) {
+    public HealthMonitor(
+            Member self,
+            Peers peers,
+            RejoinGate gate,
+            DiskState disk,
+            Capacities capacities,
+            ProcessorWatch processor) {
         this.self = self;
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
         this.capacities = capacities;
+        this.processor = processor;
     }
 
     public void start() {
         peers.loop().scheduleWithFixedDelay(this::check, 0, CHECK_EVERY_MS, MILLISECONDS);
+        peers.loop()
+                .scheduleWithFixedDelay(
+                        () -> processor.tick(
+                                this::strainOfSuccessors, disk.voters().size()),
+                        0,
+                        Strain.TICK_MS,
+                        MILLISECONDS);
     }
 
     public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
@@ -83,7 +102,8 @@ public final class HealthMonitor {
         ByteWriter out = new ByteWriter();
         own().write(out);
         out.list(reached, (item, voter) -> voter.write(item));
-        return CompletableFuture.completedFuture(ownLog().write(out).toArray());
+        return CompletableFuture.completedFuture(
+                ownLog().write(out).number(processor.strainPercent()).toArray());
     }
 
     private void check() {
@@ -112,8 +132,27 @@ public final class HealthMonitor {
             peers.roundTrips().measured(voter, NANOSECONDS.toMillis(System.nanoTime() - askedNanos));
             ByteReader in = new ByteReader(bytes);
             answers.put(
-                    voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), LogSummary.read(in), checks));
+                    voter,
+                    new Answer(
+                            VoterHealth.read(in),
+                            in.list(VoterHealth::read),
+                            LogSummary.read(in),
+                            in.remaining() > 0 ? in.upTo(100) : UNTOLD_STRAIN,
+                            checks));
         });
+    }
+
+    /** Of the voters that answer directly, are cleared, and store this term's entries on a sound disk. */
+    private Map<Member, Integer> strainOfSuccessors() {
+        Map<Member, Integer> strains = new HashMap<>();
+        answers.forEach((voter, answer) -> {
+            if (answer.sender.cleared()
+                    && answer.sender.diskLatencyMs() <= StallDetector.TOLERATED_MS
+                    && answer.log.end().term() == disk.term()) {
+                strains.put(voter, answer.strainPercent);
+            }
+        });
+        return strains;
     }
 
     /** For each voter that is silent, by its name, the first voter that reaches it. */

@@ -11,7 +11,7 @@ import java.util.OptionalLong;
  */
 final class StallDetector {
     /** A disk that is faster than this never counts as stalled. */
-    private static final long TOLERATED_MS = 200;
+    static final long TOLERATED_MS = 200;
 
     private static final int TIMES_SLOWER = 10;
 

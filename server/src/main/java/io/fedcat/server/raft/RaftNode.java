@@ -275,6 +275,11 @@ public final class RaftNode {
                 : CompletableFuture.completedFuture(null);
     }
 
+    /** If this node leads, asks that voter to. It leads on if the other has not taken over within an election timeout. */
+    public void handOverTo(Member successor) {
+        node.transferLeadershipTo(PeerIds.of(successor));
+    }
+
     /** Stops the library's threads, and closes the log. */
     void close() {
         whenDone(node::shutdown).join();

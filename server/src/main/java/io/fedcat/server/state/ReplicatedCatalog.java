@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class ReplicatedCatalog {
     private final Checkpoints checkpoints = new Checkpoints();
     private final LastMatch lastMatch = new LastMatch();
     private final Refusals refusals = new Refusals();
+    private final AtomicLong applyingNanos = new AtomicLong();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
 
     private volatile Runnable applyListener = () -> {};
@@ -118,6 +120,11 @@ public final class ReplicatedCatalog {
 
     public Applied applied() {
         return applied;
+    }
+
+    /** How long this process has spent on applying entries. */
+    public long applyingNanos() {
+        return applyingNanos.get();
     }
 
     public Checkpoints checkpoints() {
@@ -204,6 +211,7 @@ public final class ReplicatedCatalog {
      * @param logged the entry's bytes, for the running hash
      */
     public List<Result> apply(long term, long index, ByteBuffer logged, List<Command> commands) {
+        long beganNanos = System.nanoTime();
         Leadership current = leadership;
         Leadership own = current != null && current.term() == term ? current : null;
         Corroborator asking = corroborator;
@@ -246,6 +254,7 @@ public final class ReplicatedCatalog {
         }
         publish(entry);
         changed.forEach(watchers::wake);
+        applyingNanos.addAndGet(System.nanoTime() - beganNanos);
         return results;
     }
 
