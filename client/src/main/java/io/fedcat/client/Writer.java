@@ -43,6 +43,9 @@ final class Writer {
     /** The leader holds back a burst of movers. In a window of their own, they keep no publish or fold waiting. */
     private static final int MAX_MOVES_UNDER_WAY = 256;
 
+    private static final String NO_TURN =
+            "it was still waiting behind this client's other writes when its time ran out, or the client was closed";
+
     private record Reading(long clockMs, long takenAtNanos) {}
 
     private final Transport caller;
@@ -135,7 +138,25 @@ final class Writer {
         } catch (CatalogException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
-        return sendInTurn(id, request, submission, startedAtNanos).handle((reply, failure) -> {
+        Supplier<CompletableFuture<Outcome<R>>> send = () -> send(id, submission, isNew, startedAtNanos);
+        boolean takesTurns = request instanceof Commit || request instanceof AcquireClaim;
+        if (!takesTurns || !caller.hasTimeLeft(startedAtNanos)) {
+            return send.get();
+        }
+        // A long line may time out all at once. Failing each as a call would keep the client's thread from its renewals
+        // for seconds.
+        return (request.byMover() ? moversWindow : window)
+                .admit(
+                        id.bornMs(),
+                        startedAtNanos,
+                        () -> caller.hasTimeLeft(startedAtNanos)
+                                ? send.get()
+                                : CompletableFuture.completedFuture(new Outcome.Unknown<>(id, false, NO_TURN)));
+    }
+
+    private <R extends Receipt> CompletableFuture<Outcome<R>> send(
+            RequestId id, byte[] submission, boolean isNew, long startedAtNanos) {
+        return caller.callAfterWaiting(Call.submit(submission), startedAtNanos).handle((reply, failure) -> {
             if (failure != null) {
                 return unknown(id, failure);
             }
@@ -143,16 +164,6 @@ final class Writer {
                     ? unknown(id, new CatalogException(reply.problem()))
                     : outcomeOf(reply);
         });
-    }
-
-    private CompletableFuture<Reply> sendInTurn(
-            RequestId id, Request<?> request, byte[] submission, long startedAtNanos) {
-        Supplier<CompletableFuture<Reply>> call =
-                () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
-        if (!(request instanceof Commit || request instanceof AcquireClaim)) {
-            return call.get();
-        }
-        return (request.byMover() ? moversWindow : window).admit(id.bornMs(), startedAtNanos, call);
     }
 
     /** Writes that start together share one reading. */

@@ -25,8 +25,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** A writer neither starves nor loses its claim because answers come late. */
+@ExtendWith(WarmClient.class)
 class BusyCatalogTest {
     private static final int MOVERS_WINDOW = 256;
     private static final long TTL_MS = 600_000;
@@ -98,22 +100,22 @@ class BusyCatalogTest {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 FedcatClient client =
                         FedcatClient.connect(ClientOptions.parse("http://127.0.0.1:" + silent.getLocalPort())
-                                .withTimeout(Duration.ofSeconds(5)))) {
+                                .withTimeout(Duration.ofSeconds(6)))) {
             Supplier<List<? extends Future<?>>> retries =
                     () -> Stream.generate(() -> client.submit(RequestId.random(1), ACQUIRE))
                             .limit(MOVERS_WINDOW)
                             .toList();
             var unused = retries.get();
-            Thread.sleep(500);
+            Thread.sleep(2000);
             var young = client.submit(RequestId.random(2), ACQUIRE);
-            Thread.sleep(4000);
+            Thread.sleep(3500);
             List<? extends Future<?>> later = retries.get();
 
             assertThat(young.join()).isInstanceOf(Outcome.Unknown.class);
             // Long enough for the call that made room for it to end, if it waited for one.
             Thread.sleep(200);
             assertThat(later.get(0).isDone())
-                    .as("a call has timed out that began 4 s later")
+                    .as("a call has timed out that began seconds later")
                     .isFalse();
         }
     }
