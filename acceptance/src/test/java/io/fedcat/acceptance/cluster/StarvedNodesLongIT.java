@@ -21,6 +21,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.Commit;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -105,12 +106,25 @@ class StarvedNodesLongIT {
         Load load = overload(testbed.client(options), options);
 
         cluster.nodes().forEach(LocalNode::start);
+        // Starting a starved JVM only takes long. No voter can recover before the last one listens.
+        eventually("a voter listens")
+                .until(() -> cluster.nodes().stream().anyMatch(StarvedNodesLongIT::listensForPeers));
         List<Famine> famines = starveAll(cluster);
-        long t0 = System.nanoTime();
-        eventually("writes are decided again").until(() -> load.endings.getOrDefault("Refused", 0) > 1000);
-        System.out.println("RECOVERED " + (System.nanoTime() - t0) / 1e9);
+        long starvedAtNanos = System.nanoTime();
+        eventually("writes are decided again")
+                .atMost(Duration.ofMinutes(3))
+                .until(() -> load.endings.getOrDefault("Refused", 0) > 1000);
+        System.out.println("Recovered after " + Duration.ofNanos(System.nanoTime() - starvedAtNanos));
         famines.forEach(Famine::close);
         load.finish();
+    }
+
+    private static boolean listensForPeers(LocalNode node) {
+        try (Socket unused = new Socket(node.member().host(), node.member().peerPort())) {
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
     }
 
     private static List<Famine> starveAll(LocalCluster cluster) {
