@@ -21,7 +21,7 @@ Only the third had its load on time. It shows a gap that freshness hides, since 
 
 From the code, a lane got at most a quarter of a fetch, which is 3 MB a round in a backlog. The three hot lanes are neighbours, so they also shared one fetch.
 The commit 94a0663f lets a lane fill up to three quarters, by its share of what waits, and divides the lanes among fetches by their lengths too.
-Tests show both effects. **Its gain in this scenario has not been measured, so it is not in use.**
+Tests show both effects. [It is in use](../bugs/workers/hot-lanes-got-too-little-of-a-round.md), but **its gain in this scenario has not been measured.**
 
 The [4.5 s of a frozen leader](../decisions/a-heavy-table-changes-hands.md#first-runs) also came from a run with late producers, which had 8.3 s before the fault. So that figure still has no valid run.
 

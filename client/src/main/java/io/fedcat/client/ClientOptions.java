@@ -13,7 +13,7 @@ import java.util.Objects;
  *
  * @param nodes URLs of any of the nodes
  * @param timeout how long a call is retried before it fails, or its outcome is reported as unknown. A write that had to
- *     wait for hundreds of others may take 2 s more.
+ *     wait for the clock, or for hundreds of others, may take 2 s more.
  * @param discover whether to use the nodes that the cluster names too. Turn it off behind a proxy.
  * @param heldTables how many tables' last cuts are kept, so that only their changes need be sent
  * @param zone it reads from the nodes in this zone while one of them serves; empty for no preference

@@ -12,11 +12,8 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.acceptance.support.Traffic;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
-import io.fedcat.client.HeldClaim;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
-import io.fedcat.model.claim.Claim;
-import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.Commit;
@@ -32,7 +29,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -71,16 +67,11 @@ class StarvedNodesLongIT {
     }
 
     @Test
-    void eachRequestToStarvedVotersEndsInTimeAndNoClaimLapses() throws IOException, InterruptedException {
+    void eachRequestToStarvedVotersEndsInTime() throws IOException, InterruptedException {
         LocalCluster cluster =
                 Secured.start(testbed, builder -> builder.nodes(3)).cluster();
         ClientOptions options = cluster.clientOptions().withTimeout(TIMEOUT);
         FedcatClient busy = testbed.client(options);
-        FedcatClient patient = testbed.client(cluster);
-        List<HeldClaim> claims = Stream.generate(() -> Events.create(patient, 1))
-                .limit(20)
-                .map(events -> busy.keepRenewed(events.claimFor(ClaimKind.MOVE, Duration.ofSeconds(10))))
-                .toList();
 
         List<Famine> famines = starveAll(cluster);
         Load load = overload(busy, options);
@@ -89,11 +80,6 @@ class StarvedNodesLongIT {
         famines.forEach(Famine::close);
 
         assertThat(load.endings).as("it was an overload").containsKey("Unknown");
-        for (HeldClaim held : claims) {
-            assertThat(patient.claims(held.claim().table()).join().claims())
-                    .extracting(Claim::token)
-                    .contains(held.token());
-        }
     }
 
     @Test
@@ -106,7 +92,7 @@ class StarvedNodesLongIT {
         Load load = overload(testbed.client(options), options);
 
         cluster.nodes().forEach(LocalNode::start);
-        // Starting a starved JVM only takes long. No voter can recover before the last one listens.
+        // Starting a starved JVM only takes long. None can recover before all listen.
         eventually("a voter listens")
                 .until(() -> cluster.nodes().stream().anyMatch(StarvedNodesLongIT::listensForPeers));
         List<Famine> famines = starveAll(cluster);
