@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.fixture.Exported;
@@ -323,5 +324,33 @@ class RestoredEditsIT extends OnOwnCatalog {
         new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 1L, "weight", 1)));
 
         assertThat(export().counts().missing()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupWhoseDeadFileWasCollectedIsSalvagedWithTheLaterDeaths(boolean isKeyed) throws IOException {
+        if (isKeyed) {
+            makeKeyed();
+        }
+        insert("first", LongStream.range(0, 100).toArray());
+        delete(1);
+        backUp();
+        shipments.client().submit(new ReleaseBackup()).join().orThrow();
+        Path named = Volumes.filesIn(dir, "[.]dead$").get(0);
+        update("second", 2);
+        update("third", 2);
+        delete(3);
+        Map<Long, Map<String, Object>> confirmed = shipments.scan(shipments.table());
+        awaitHorizon();
+        shipments.collect();
+        assertThat(named).doesNotExist();
+        restore();
+        Exported.recovery(shipments).accept();
+
+        Exported.afterSalvage(shipments, dir).ingestInto(LOG);
+
+        assertThat(shipments.scan(shipments.table())).isEqualTo(confirmed);
+        insert("at an origin that had died", 100);
+        assertThat(shipments.scan(shipments.table())).containsKey(100L);
     }
 }

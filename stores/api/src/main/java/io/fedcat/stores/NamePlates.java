@@ -1,26 +1,37 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Which tables of one name have used a location. Stores keep a table's data under its id. If a restore loses the table,
  * nothing else leads the one that is created in its place to those rows.
  */
 public interface NamePlates {
-    /** @param columns for each row or file store, the names of the columns by their fields */
-    record Plate(long tableId, Map<String, Map<String, String>> columns) {
-        public static Plate of(Table table) {
+    /** @param columns for each row or file store, the names of the columns by their fields
+     * @param mappings for each log and row store, also some that were detached, its last fields */
+    record Plate(
+            long tableId,
+            Map<String, Map<String, String>> columns,
+            @Omittable Map<String, List<Field>> mappings) {
+        private static final int MOST_MAPPINGS = 32;
+
+        /** @param earlier the plates of this table that it replaces */
+        public static Plate of(Table table, Stream<Plate> earlier) {
             Map<String, Map<String, String>> columns = new TreeMap<>();
             for (Source source : table.sources()) {
                 for (int i = 0;
@@ -34,15 +45,27 @@ public interface NamePlates {
                                     table.schema().columns().get(i).name());
                 }
             }
-            return new Plate(table.id(), columns);
+            Map<String, List<Field>> mappings = new TreeMap<>();
+            table.sources().stream()
+                    .filter(source -> source.kind() != SourceKind.FILES)
+                    .forEach(source -> mappings.put(source.name(), List.copyOf(source.mapping())));
+            earlier.flatMap(plate -> plate.mappings.entrySet().stream())
+                    .sorted(Comparator.comparingLong(source -> -source.getValue().stream()
+                            .mapToLong(Field::since)
+                            .max()
+                            .orElse(0)))
+                    .limit(MOST_MAPPINGS)
+                    .forEach(source -> mappings.putIfAbsent(source.getKey(), source.getValue()));
+            return new Plate(table.id(), columns, mappings);
         }
 
         /** One that is half written still leads to its table. */
         public static Plate parse(long tableId, byte[] json) {
             try {
-                return new Plate(tableId, Json.readReply(json, Plate.class).columns());
+                Plate read = Json.readReply(json, Plate.class);
+                return new Plate(tableId, read.columns, read.mappings);
             } catch (CatalogException halfWritten) {
-                return new Plate(tableId, Map.of());
+                return new Plate(tableId, Map.of(), Map.of());
             }
         }
     }

@@ -20,7 +20,10 @@ record RowStorePlates(Board board, Consumer<Retention.Departed> dropBoard) imple
     public void post(Table table) {
         List<Posted> earlier = of(table.id());
         if (earlier.stream().allMatch(plate -> plate.schemaId() < table.schema().id())) {
-            board.post(Posted.newName(table), Json.write(Plate.of(table)));
+            board.post(
+                    Posted.newName(table),
+                    Json.write(
+                            Plate.of(table, all().values().stream().filter(plate -> plate.tableId() == table.id()))));
             remove(earlier);
         }
     }

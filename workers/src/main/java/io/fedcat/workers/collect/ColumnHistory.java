@@ -51,11 +51,17 @@ final class ColumnHistory {
                 Collections.nCopies(table.schema().columns().size(), new Settled(LaneVector.EMPTY, LaneVector.EMPTY)));
     }
 
-    /** The catalog forgets the history of a detached source. */
-    static ColumnHistory ofDetached(Table table, Source source) {
-        return new ColumnHistory(Collections.nCopies(
-                table.schema().columns().size(),
-                new Settled(LaneVector.EMPTY, source.lanes().start())));
+    /**
+     * The catalog forgets the history of a detached source. So the rows that moved before a remap may seem altered, and are then kept.
+     *
+     * @param last its fields by the ids of the columns, if they are known
+     */
+    static ColumnHistory ofDetached(Table table, Source source, Map<Integer, Field> last) {
+        LaneVector all = source.lanes().start();
+        return new ColumnHistory(table.schema().columns().stream()
+                .map(column ->
+                        new Settled(last.isEmpty() || last.containsKey(column.id()) ? LaneVector.EMPTY : all, all))
+                .toList());
     }
 
     static ColumnHistory of(

@@ -23,6 +23,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.origin.DefaultMapping;
 import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.TableClient;
@@ -341,9 +342,32 @@ final class CopyCheck {
         return all;
     }
 
+    /** A column of a detached source that no name plate knows is read by its default field. If it had another, its rows may seem altered, and are kept. */
+    private Projection columnsOf(Table table, Source source) {
+        if (!source.mapping().isEmpty()) {
+            return Projection.all(table, source);
+        }
+        Map<Integer, Field> last = lastMappingOf(table, source);
+        List<Field> mapping = DefaultMapping.of(table, source.kind()).stream()
+                .map(field -> last.getOrDefault(field.column(), field))
+                .toList();
+        return Projection.all(
+                table, new Source(source.name(), source.kind(), source.location(), 0, mapping, source.bounds()));
+    }
+
+    /** By the ids of the columns. The catalog forgets it when the source is detached. */
+    private Map<Integer, Field> lastMappingOf(Table table, Source detached) {
+        return context.stores().namePlatesAround(table).values().stream()
+                .filter(plate -> plate.tableId() == table.id())
+                .flatMap(plate -> Stream.ofNullable(plate.mappings().get(detached.name())))
+                .reduce(List.of(), (older, newer) -> newer)
+                .stream()
+                .collect(Collectors.toMap(Field::column, field -> field, (one, other) -> one));
+    }
+
     private ColumnHistory historyOf(Table table, Source source, List<LaneRange> moved, Retention retention) {
         if (source.mapping().isEmpty()) {
-            return ColumnHistory.ofDetached(table, source);
+            return ColumnHistory.ofDetached(table, source, lastMappingOf(table, source));
         }
         return checked.containsKey(source.name())
                 ? ColumnHistory.unchanged(table)
@@ -352,7 +376,7 @@ final class CopyCheck {
 
     private Origins recordsIn(Table table, Source source, List<LaneRange> ranges, Fingerprints values) {
         LogStore log = context.stores().log(table, source);
-        Projection columns = context.stores().deadRows().pastDeadMisfits(table, CopySearch.columnsOf(table, source));
+        Projection columns = context.stores().deadRows().pastDeadMisfits(table, columnsOf(table, source));
         Origins records = new Origins();
         forEachRecord(
                 log,
@@ -464,7 +488,7 @@ final class CopyCheck {
                 source,
                 moved,
                 retention,
-                (ranges, values) -> rowsIn(store, CopySearch.columnsOf(table, source), ranges, values));
+                (ranges, values) -> rowsIn(store, columnsOf(table, source), ranges, values));
         if (!missing.isEmpty()) {
             long attachedAt = source.mapping().stream()
                     .mapToLong(field -> field.choice().since())
@@ -538,9 +562,7 @@ final class CopyCheck {
                 try {
                     Store store = context.stores().open(retention.catalogId(), table.name(), former);
                     search.searchFormer(
-                            (RowStore) store,
-                            CopySearch.columnsOf(table, asSource(former, LaneBounds.NONE)),
-                            retention.version());
+                            (RowStore) store, columnsOf(table, asSource(former, LaneBounds.NONE)), retention.version());
                 } catch (StoreException perhapsGoneForGood) {
                     // What only that store could have shown is kept.
                 }

@@ -17,7 +17,6 @@ import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.OriginRun;
 import io.fedcat.stores.row.OriginTally;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.workers.origin.DefaultMapping;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.ConfirmedRows;
 import java.util.ArrayDeque;
@@ -64,21 +63,6 @@ final class CopySearch {
         this.stores = stores;
         this.from = from;
         this.wanted = wanted;
-    }
-
-    /** A detached source is read by the default mapping. If it had another, its rows may seem altered, and are then kept. */
-    static Projection columnsOf(Table table, Source source) {
-        return Projection.all(
-                table,
-                source.mapping().isEmpty()
-                        ? new Source(
-                                source.name(),
-                                source.kind(),
-                                source.location(),
-                                0,
-                                DefaultMapping.of(table, source.kind()),
-                                source.bounds())
-                        : source);
     }
 
     /** @param newest gives the table as of each call */

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.workers.recovery.RowCopy.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,6 +135,18 @@ final class Comparison {
         return !isInDoubt && restores.higher(kept.restoredAt()) != null && hasDied(kept) != Histories.Answer.NO;
     }
 
+    /**
+     * Whether a keyed table has killed a log's record that a lost catalog may have had as its key's row. Of a record and its replays, each
+     * catalog may have kept another.
+     */
+    boolean mayHaveLivedOn(Origin origin) {
+        return logs.contains(origin.source())
+                && ownDead.contains(origin)
+                && readable.filter(table ->
+                                table.keyed() && !historiesOf(table.id()).diedBefore(table.restoredAt(), origin))
+                        .isPresent();
+    }
+
     ExportColumns columns() {
         return columns;
     }
@@ -250,6 +263,11 @@ final class Comparison {
                         .ifPresentOrElse(
                                 deletion -> found.accept(Verdict.DELETED, deletion),
                                 () -> judgeShown(row, group, found)));
+        // Its lanes may have come in another order, so that a delete without one has hit another row.
+        shown.stream()
+                .filter(row -> mayHaveLivedOn(row.origin())
+                        && historiesOf(row.tableId()).cameWithTheLostCatalog(row.restoredAt(), row.origin()))
+                .forEach(row -> found.accept(Verdict.OTHER, row));
         List<RowCopy> distinct = distinct(only(Kind.KEPT, group));
         List<RowCopy> newer = new ArrayList<>(shown);
         for (RowCopy copy : distinct) {

@@ -35,6 +35,9 @@ final class Exporter {
     private final Comparison comparison;
     private final Path directory;
 
+    /** See {@link Comparison#mayHaveLivedOn}. */
+    private final Sieve livingKeys = new Sieve();
+
     Exporter(KeptData data, Path directory) {
         this.data = data;
         this.comparison = new Comparison(data);
@@ -79,6 +82,9 @@ final class Exporter {
                     died.add(copy.in(values));
                 }
 
+                if (comparison.mayHaveLivedOn(copy.origin())) {
+                    livingKeys.add(keyOf(copy.values(), keys));
+                }
                 // An edit kills the row that it updates too, which only the key can show.
                 boolean mayBeReplaced =
                         verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
@@ -105,7 +111,7 @@ final class Exporter {
                         .ifPresent(verdict -> (switch (verdict) {
                                     case MISSING -> missing;
                                     case OTHER -> other;
-                                    case DELETED -> deleted;
+                                    case DELETED -> livingKeys.mayHave(copy.group()) ? other : deleted;
                                 })
                                 .add(copy)));
             }
@@ -146,20 +152,28 @@ final class Exporter {
 
     private void addShownKeys(Table table, List<Integer> keys, Sieve wanted, Spill into) {
         List<Column> columns = keys.stream().map(table.schema().columns()::get).toList();
-        new ShownRows(data.stores(), table, misfit -> {}).withColumns(columns, row -> {
-            String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
-            if (wanted.mayHave(key)) {
-                into.add(new RowCopy(
-                        key,
-                        RowCopy.Kind.SHOWN,
-                        table.id(),
-                        row.origin(),
-                        "",
-                        0,
-                        table.restoredAt(),
-                        ExportColumns.valuesOf(row, keys)));
-            }
-        });
+        new ShownRows(data.stores(), table, misfit -> {})
+                .withColumns(
+                        columns,
+                        row -> {
+                            String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
+                            if (wanted.mayHave(key)) {
+                                into.add(new RowCopy(
+                                        key,
+                                        RowCopy.Kind.SHOWN,
+                                        table.id(),
+                                        row.origin(),
+                                        "",
+                                        0,
+                                        table.restoredAt(),
+                                        ExportColumns.valuesOf(row, keys)));
+                            }
+                        },
+                        dead -> {
+                            if (comparison.mayHaveLivedOn(dead.origin())) {
+                                livingKeys.add(keyOf(ExportColumns.valuesOf(dead, keys), keys));
+                            }
+                        });
     }
 
     private static String keyOf(Map<Integer, Optional<String>> values, List<Integer> keys) {

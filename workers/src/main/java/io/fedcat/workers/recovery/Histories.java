@@ -84,6 +84,20 @@ final class Histories {
         return died;
     }
 
+    /** Whether a log's record came after the backup that a history began with, and before its restore. */
+    boolean cameWithTheLostCatalog(long history, Origin origin) {
+        return Optional.ofNullable(beginnings.get(history))
+                .filter(backup -> !backup.showed(origin) && backup.wasInItsLog(origin))
+                .isPresent();
+    }
+
+    /** Whether the origin is known to have died in any history before this one. */
+    boolean diedBefore(long history, Origin origin) {
+        return deaths.entrySet().stream()
+                .anyMatch(some ->
+                        some.getKey() < history && some.getValue().saved().contains(origin));
+    }
+
     /** Whether an edit is known to have saved a row at this copy's origin. */
     boolean wasSaved(RowCopy ofAnEdit) {
         KeptDeaths history = deaths.get(ofAnEdit.restoredAt());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Salvage {
     private final TableSalvager whole;
     private final Losses losses;
+    private final boolean replacesDeadFiles;
     private final List<Source> sources;
     private final List<BrokenStore> broken;
 
@@ -26,6 +27,7 @@ public final class Salvage {
     Salvage(WorkerContext context, @Nullable String source) {
         this.whole = new TableSalvager(context, source);
         this.losses = whole.findLosses();
+        this.replacesDeadFiles = whole.canReplaceDeadFiles(losses);
         this.sources = losses.table().sources().stream()
                 .filter(some -> (source == null || some.name().equals(source)) && !some.showsAttachedTable())
                 .toList();
@@ -56,7 +58,7 @@ public final class Salvage {
     }
 
     public boolean isNeeded() {
-        return !losses.isEmpty() || !broken.isEmpty();
+        return !losses.isEmpty() || replacesDeadFiles || !broken.isEmpty();
     }
 
     /** Says, for people, what would be given up, and where it may still be. */
@@ -70,7 +72,10 @@ public final class Salvage {
         }
         lines.addAll(lastWritesInDoubt());
         broken.stream().limit(1).forEach(store -> lines.addAll(store.salvager().movedRecords()));
-        if (!losses.deadFiles().isEmpty()) {
+        if (replacesDeadFiles) {
+            lines.add(
+                    "dead files of the backup were collected after it. Later ones take their place, so the rows that were deleted or updated since leave the table too. The export has the updated ones");
+        } else if (!losses.deadFiles().isEmpty()) {
             lines.add("giving that up only lets the table be exported, because " + losses.lostDeaths());
         }
         return lines;
@@ -98,6 +103,9 @@ public final class Salvage {
      * @param keepLastWrite what becomes of the {@link #lastWritesInDoubt}
      */
     public Map<String, Long> run(boolean keepLastWrite) {
+        if (replacesDeadFiles) {
+            whole.replaceDeadFiles(losses);
+        }
         if (!losses.isEmpty()) {
             whole.salvage();
         }
@@ -108,7 +116,9 @@ public final class Salvage {
                     .forEach(lane ->
                             givenUp.merge(store.source(), store.salvager().salvage(lane, keepLastWrite), Long::sum));
         }
-        losses.requireDeadFiles();
+        if (!replacesDeadFiles) {
+            losses.requireDeadFiles();
+        }
         return givenUp;
     }
 }

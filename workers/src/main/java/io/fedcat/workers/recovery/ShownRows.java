@@ -49,13 +49,15 @@ record ShownRows(Stores stores, Table table, Consumer<Origin> onMisfit) {
         }
     }
 
-    /** Passes on every row, with these columns. */
-    void withColumns(List<Column> columns, Consumer<Row> action) {
+    /** Passes on every row, with these columns, and apart from them the dead ones that are still stored. */
+    void withColumns(List<Column> columns, Consumer<Row> action, Consumer<Row> onDead) {
         DeadSet dead = stores.deadRows().of(table);
         for (Source source : table.sources()) {
             read(TableScan.of(table).select(columns), source, any -> true, row -> {
                 if (source.showsAttachedTable() || !dead.contains(row.origin())) {
                     action.accept(row);
+                } else {
+                    onDead.accept(row);
                 }
             });
         }

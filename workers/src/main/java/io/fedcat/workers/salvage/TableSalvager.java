@@ -21,12 +21,14 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.cache.LastCopies;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.load.LoadHistory;
 import io.fedcat.workers.publish.Screening;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
+import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -104,6 +106,25 @@ public final class TableSalvager {
                     throw new CatalogException(refusal);
                 });
             }
+        }
+    }
+
+    /** Whether {@link #replaceDeadFiles} would mend the loss of these dead files. It changes nothing. */
+    public boolean canReplaceDeadFiles(Losses losses) {
+        return LaterDeaths.find(context, losses.table(), losses.deadFiles()).isPresent();
+    }
+
+    /** See {@link LaterDeaths}. */
+    public void replaceDeadFiles(Losses losses) {
+        try (Turn turn =
+                Turn.seize(context, losses.table().editStore().orElseThrow().name(), ClaimKind.EDIT)) {
+            LaterDeaths later = LaterDeaths.find(context, turn.table(), losses.deadFiles())
+                    .orElseThrow(() -> new MissingDataException(losses.lostDeaths()));
+            List<Change> changes = new ArrayList<>(later.stage(context.stores(), turn.token(), turn.level()));
+            changes.addAll(SalvageNotes.of(context, "the table"));
+            turn.commit(changes, 0, "replaced the lost dead files").ifPresent(refusal -> {
+                throw new CatalogException(refusal);
+            });
         }
     }
 

@@ -14,11 +14,14 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Notices;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.IssuedOrigins;
@@ -84,16 +87,7 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
         }
         try {
             stores.requireMarker(table, old);
-            if (old.kind() == SourceKind.FILES && table.restoredAt() > 0) {
-                // A relocation that is repeated after a restore leads to a copy from before it.
-                SavedEdits copy = stores.files(
-                                table, old.at(relocation.location()).identifiedAs(relocation.identity()))
-                        .savedEdits();
-                Map<Long, IssuedOrigins> lacking =
-                        new HashMap<>(stores.files(table, old).savedEdits().beginnings());
-                lacking.keySet().removeAll(copy.beginnings().keySet());
-                lacking.forEach(copy::noteBeginning);
-            }
+
             stores.requireSound(table, old);
             new Notices(stores, table, old).postLeft(version, textOf(relocation));
         } catch (StoreException e) {
@@ -148,8 +142,31 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
         Outcome<Receipt.Committed> outcome = returned.orElseGet(() -> await(catalog.submit(Commit.of(author, change))));
         if (change instanceof RelocateSource relocation && outcome instanceof Outcome.Saved) {
             markAsArrived(table, relocation, outcome.orThrow().version());
+            carryTheCheck(table, relocation);
         }
         return outcome;
+    }
+
+    /** The copy of a log may be from before a collector compared its moved records, which cannot be repeated once their rows have been corrected. */
+    private void carryTheCheck(Table table, RelocateSource relocation) {
+        Source old = table.source(relocation.source());
+        if (old.kind() != SourceKind.LOG || old.isUnwritten() || !new Location(old.location()).isLocal()) {
+            return;
+        }
+        try {
+            long attachedIn =
+                    old.mapping().stream().mapToLong(Field::since).min().orElse(Long.MAX_VALUE);
+            LaneVector none = LaneVector.zeros(old.lanes().count());
+            LogStore copy = stores.log(table, old.at(relocation.location()));
+            LaneVector there = copy.checkedForCopies(attachedIn, old.lanes(), none);
+            LaneVector checked = stores.log(table, old).checkedForCopies(attachedIn, old.lanes(), there);
+            if (!there.hasReached(checked)) {
+                copy.noteCheckedForCopies(old.lanes().withStart(checked));
+            }
+        } catch (StoreException e) {
+            // The collector then keeps what it cannot find.
+            LOG.debug("could not tell the new location of '{}' how far it has been checked", old.name(), e);
+        }
     }
 
     /** The new location may be a former one, a copy of one, or only another way to the old one. */
@@ -165,6 +182,16 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
         try {
             stores.requireMarker(table, relocated);
             new Notices(stores, table, relocated).postArrived(version);
+            if (old.kind() == SourceKind.FILES && table.restoredAt() > 0) {
+                // A relocation that is repeated after a restore leads to a copy from before it.
+                SavedEdits copy = stores.files(table, relocated).savedEdits();
+                if (!copy.beginnings().containsKey(table.restoredAt())) {
+                    Map<Long, IssuedOrigins> lacking =
+                            new HashMap<>(stores.files(table, old).savedEdits().beginnings());
+                    lacking.keySet().removeAll(copy.beginnings().keySet());
+                    lacking.forEach(copy::noteBeginning);
+                }
+            }
         } catch (StoreException e) {
             // Its first writer or collector does it, if there is any need.
             LOG.debug("could not mark the new location of '{}'", old.name(), e);

@@ -11,6 +11,7 @@ import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -25,17 +26,21 @@ import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
 import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.recovery.TableRecovery;
+import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,6 +158,49 @@ class AlteredCopiesIT extends OnOwnCatalog {
         collector.drain();
 
         assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+    }
+
+    @Test
+    void aLogThatWasCopiedBeforeItsCheckIsNotKeptForACorrectedRow() throws IOException {
+        shipments.ingest(LOG, 2);
+        Path copy = Volumes.copy(dir.resolve(LOG), dir.resolve("new-log"));
+        shipments.move(LOG, ROWS);
+        shipments.correct(Shipments.setStatus(1, "corrected"));
+        awaitHorizon();
+        shipments.collect();
+        new NoticedChanges(shipments.client(), shipments.stores(), "operator")
+                .commit(
+                        shipments.table(),
+                        new RelocateSource(
+                                shipments.name(), shipments.table().schema().id(), LOG, copy.toString()))
+                .orThrow();
+
+        shipments.collect();
+
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDetachedLogIsComparedUnderItsOwnKeys(boolean isAltered) {
+        shipments.alter(new SchemaEdit.Remap("status", LOG, "state"));
+        append("{\"id\": 1, \"status\": \"%s\", \"state\": \"right\"}".formatted(isAltered ? "wrong" : "unread"));
+        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
+        if (isAltered) {
+            shipments.collect();
+            moveAltered(LOG, FILES, 1);
+        } else {
+            shipments.move(LOG, FILES);
+        }
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+        awaitHorizon();
+
+        shipments.collect();
+
+        assertThat(Exported.recovery(shipments).kept().what()).hasSize(isAltered ? 1 : 0);
     }
 
     private void moveAltered(String from, String to, int column) {

@@ -7,6 +7,7 @@ import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.table.CatalogTag;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -19,8 +20,10 @@ import io.fedcat.stores.error.StoreException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +190,8 @@ public final class Quarantine {
             try {
                 if (holds(table.name()) && source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
                     stores.requireMarker(table, source);
-                    stores.files(table, source).beginRestore(restoredAt, IssuedOrigins.by(table));
+                    stores.files(table, source)
+                            .beginRestore(restoredAt, IssuedOrigins.by(table).withProduced(producedFor(stores, table)));
                 }
                 stores.takeOver(table, source, restoredAt);
             } catch (StoreException e) {
@@ -195,6 +199,21 @@ public final class Quarantine {
             }
         }
         return failures;
+    }
+
+    /** Only a keyed table may make other rows of the same records than the lost catalog did. */
+    private static Map<String, LaneVector> producedFor(Stores stores, Table table) {
+        Map<String, LaneVector> ends = new TreeMap<>();
+        for (Source log : table.sources()) {
+            try {
+                if (table.keyed() && log.kind() == SourceKind.LOG) {
+                    ends.put(log.name(), stores.log(table, log).ends(log.lanes().count()));
+                }
+            } catch (StoreException reportedByItsOwnTakeover) {
+                // The export then names fewer rows.
+            }
+        }
+        return ends;
     }
 
     private static String notTakenOver(Source source, StoreException cause) {

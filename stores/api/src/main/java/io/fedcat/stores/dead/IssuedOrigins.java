@@ -17,12 +17,14 @@ import java.util.TreeMap;
  * @param byRowStores the ends of their lanes
  * @param logs the identities of those that had one
  * @param published the ends of the logs' lanes, unless an earlier release wrote this
+ * @param produced how far the logs themselves had come at the takeover, if that is known
  */
 public record IssuedOrigins(
         long byEdits,
         Map<String, LaneVector> byRowStores,
         @Omittable Map<String, String> logs,
-        @Omittable Map<String, LaneVector> published) {
+        @Omittable Map<String, LaneVector> published,
+        @Omittable Map<String, LaneVector> produced) {
     public static IssuedOrigins by(Table table) {
 
         Map<String, String> logs = new TreeMap<>();
@@ -31,7 +33,15 @@ public record IssuedOrigins(
                 .forEach(log -> Optional.ofNullable(log.lanes().identity())
                         .ifPresent(identity -> logs.put(log.name(), identity)));
         return new IssuedOrigins(
-                table.edits().written(), endsOf(table, SourceKind.ROWS), logs, endsOf(table, SourceKind.LOG));
+                table.edits().written(), endsOf(table, SourceKind.ROWS), logs, endsOf(table, SourceKind.LOG), Map.of());
+    }
+
+    public IssuedOrigins withProduced(Map<String, LaneVector> ends) {
+        return new IssuedOrigins(byEdits, byRowStores, logs, published, ends);
+    }
+
+    public boolean wasInItsLog(Origin origin) {
+        return isBelow(produced, origin).orElse(false);
     }
 
     private static Map<String, LaneVector> endsOf(Table table, SourceKind kind) {

@@ -2,6 +2,7 @@ package io.fedcat.stores.dead;
 
 import io.fedcat.model.table.Edits;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A file store's own evidence of the edits that the catalog has saved. Their files do not show that, and may be the only copy of rows,
@@ -28,6 +29,9 @@ public interface SavedEdits {
 
     /** The highest that have been noted since the table's last restore. */
     Counts counts();
+
+    /** The last whole note of the catalog that was restored at this version, or of the first one for 0. A discard deletes those of lost catalogs. */
+    Optional<Edits> lastOf(long restore);
 
     /** By the first version of each restore that {@linkplain io.fedcat.stores.FileStore#beginRestore has said so}, what its backup had issued. */
     Map<Long, IssuedOrigins> beginnings();

@@ -99,8 +99,8 @@ record EditNotes(SupportsPrefixOperations io, Layout layout, long restoredAt, Lo
                 .collect(Collectors.toSet());
     }
 
-    /** The last whole note of the catalog that was restored at this version. */
-    Optional<Edits> lastOf(long restore) {
+    @Override
+    public Optional<Edits> lastOf(long restore) {
         return list().stream()
                 .filter(note -> note.restoredAt == restore)
                 .flatMap(note -> read(note.path, Edits.class).stream())

@@ -24,11 +24,12 @@ record IcebergNamePlates(SupportsPrefixOperations io, Layout layout, Tenancy ten
                 .anyMatch(plate -> plate.schemaId() >= table.schema().id())) {
             return;
         }
+        byte[] json = Json.write(Plate.of(table, earlier.stream().map(this::read)));
         layout.createIfLocal(directory());
         String path = directory() + Posted.newName(table);
         try {
             try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
-                out.write(Json.write(Plate.of(table)));
+                out.write(json);
             }
             earlier.forEach(plate -> io.deleteFile(directory() + plate.name()));
         } catch (IOException | RuntimeException e) {
