@@ -54,6 +54,11 @@ public final class MemoryCatalog {
         }
     }
 
+    /** As a copy of a sole voter's disk would be. */
+    public MemoryCatalog copy() {
+        return new MemoryCatalog(current(), Duration.ofMillis(retentionMs));
+    }
+
     /** As of now. */
     public synchronized Catalog current() {
         long nowMs = nowMs();

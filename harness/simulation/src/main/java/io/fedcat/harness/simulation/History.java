@@ -3,6 +3,7 @@ package io.fedcat.harness.simulation;
 import io.fedcat.harness.simulation.machine.Dice;
 import io.fedcat.harness.simulation.machine.Trace;
 import io.fedcat.harness.simulation.steps.Ending;
+import io.fedcat.harness.simulation.steps.Rebuilding;
 import io.fedcat.harness.simulation.steps.Step;
 import io.fedcat.harness.simulation.steps.Unsalvageable;
 import io.fedcat.harness.simulation.world.World;
@@ -25,7 +26,11 @@ public final class History implements BiFunction<Long, Path, List<Object>> {
         Trace trace = new Trace();
         StringWriter failure = new StringWriter();
         try (World world = new World(seed, dir, trace)) {
-            play(world);
+            if (Math.abs(seed) >= Rebuilding.FIRST_SEED) {
+                Rebuilding.play(world);
+            } else {
+                play(world);
+            }
         } catch (Unsalvageable end) {
             trace.count("lost dead files");
         } catch (RuntimeException | AssertionError e) {
@@ -47,16 +52,7 @@ public final class History implements BiFunction<Long, Path, List<Object>> {
         // Some histories let most work end before the next step, and others pile it up.
         int haste = dice.oneOf(1, 2, 4);
         world.found();
-        for (int number = 1; number <= STEPS; number++) {
-            Step step = dice.pick(steps.stream()
-                    .flatMap(each -> Collections.nCopies(each.weight(world), each).stream())
-                    .toList());
-            world.log("step %s: %s".formatted(number, step.getClass().getSimpleName()));
-            step.take(world);
-            world.machine().runTurns(dice.oneIn(haste) ? Integer.MAX_VALUE : dice.between(0, 6));
-            world.machine().endStep();
-            world.lookBack();
-        }
+        Step.takeSome(world, steps, STEPS, haste);
         Ending.run(world, steps);
     }
 }

@@ -2,8 +2,11 @@ package io.fedcat.harness.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.harness.simulation.steps.Rebuilding;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +58,30 @@ class SimulationLongIT {
     @ValueSource(longs = {-89, 52, 84, 91})
     void seedsThatOnceFailedPass(long seed) {
         assertPasses(seed);
+    }
+
+    @Test
+    void followingAnExportRebuildsTheTable() {
+        Set<String> reached = new TreeSet<>();
+        for (int number = -8; number < 16; number++) {
+            long seed = number < 0 ? number + 1 - Rebuilding.FIRST_SEED : number + Rebuilding.FIRST_SEED;
+            Result result = Simulator.play(seed);
+            assertThat(result.failure())
+                    .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
+                    .isEmpty();
+            reached.addAll(result.counts().keySet());
+        }
+        assertThat(reached)
+                .contains(
+                        "NEWEST_BACKUP",
+                        "OLD_BACKUP",
+                        "CATALOG_GOES_BACK",
+                        "relocations",
+                        "loads",
+                        "edits",
+                        "bad records",
+                        "exports ingested",
+                        "hidden places that failed an export");
     }
 
     private static void assertPasses(long seed) {

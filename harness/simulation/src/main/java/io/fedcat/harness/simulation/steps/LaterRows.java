@@ -152,14 +152,14 @@ final class LaterRows {
         }
     }
 
-    private static long idOf(Map<String, Object> row) {
+    static long idOf(Map<String, Object> row) {
         if (row.get(Column.KEY) instanceof Long id) {
             return id;
         }
         throw new Violation("the export has a row without a key: " + row);
     }
 
-    private static List<Map<String, Object>> read(Path dir) {
+    static List<Map<String, Object>> read(Path dir) {
         List<Map<String, Object>> rows = new ArrayList<>();
         if (!Files.exists(dir)) {
             return rows;

@@ -1,6 +1,8 @@
 package io.fedcat.harness.simulation.steps;
 
+import io.fedcat.harness.simulation.machine.Dice;
 import io.fedcat.harness.simulation.world.World;
+import java.util.Collections;
 import java.util.List;
 
 /** One kind of thing that happens to the table. A new way for rows to move or die joins the simulation as one of these. */
@@ -13,6 +15,21 @@ public interface Step {
 
     /** Checks what is left to check, once the faults have stopped and the stores are sound. */
     default void end(World world) {}
+
+    /** @param haste one step in so many lets most work end before the next */
+    static void takeSome(World world, List<Step> steps, int count, int haste) {
+        Dice dice = world.dice();
+        for (int number = 1; number <= count; number++) {
+            Step step = dice.pick(steps.stream()
+                    .flatMap(each -> Collections.nCopies(each.weight(world), each).stream())
+                    .toList());
+            world.log("step %s: %s".formatted(number, step.getClass().getSimpleName()));
+            step.take(world);
+            world.machine().runTurns(dice.oneIn(haste) ? Integer.MAX_VALUE : dice.between(0, 6));
+            world.machine().endStep();
+            world.lookBack();
+        }
+    }
 
     /** Those that every history has. They are new for each, so a step may keep what it needs. */
     static List<Step> always() {

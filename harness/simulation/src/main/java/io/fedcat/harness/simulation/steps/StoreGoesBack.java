@@ -45,7 +45,7 @@ final class StoreGoesBack implements Step {
         }
     }
 
-    private static void replace(Path target, Path source) {
+    static void replace(Path target, Path source) {
         Directories.delete(target);
         if (!Files.exists(source)) {
             return;

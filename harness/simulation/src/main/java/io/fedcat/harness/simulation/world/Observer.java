@@ -79,6 +79,11 @@ public final class Observer implements AutoCloseable {
         });
     }
 
+    /** For a table that the model no longer follows. */
+    public Sighting readUnchecked() {
+        return world.machine().quietly(() -> read(client.cut(World.TABLE).join()));
+    }
+
     /** Checks the oldest cut that is still pinned, which is the first that a collector would harm, and every pinned cut through the cache. */
     void lookBack() {
         pinned.removeIf(cut -> cut.pinRemaining().isNegative());

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class World implements AutoCloseable {
 
     private static final List<String> FIRST_COLUMNS = List.of("i1", "s1", "n1");
 
-    private record Cluster(Network network, Observer observer) {}
+    private record Cluster(MemoryCatalog catalog, Network network, Observer observer) {}
 
     private final Path dir;
     private final Dice dice;
@@ -52,6 +53,7 @@ public final class World implements AutoCloseable {
     private final Model model;
     private final Damage damage = new Damage();
     private @Nullable Cluster cluster;
+    private boolean isModelled = true;
 
     public World(long seed, Path dir, Trace trace) {
         this.dir = dir;
@@ -114,14 +116,29 @@ public final class World implements AutoCloseable {
         model.restored(observer().version(), backedUp);
     }
 
+    public MemoryCatalog copyOfCatalog() {
+        return requireNonNull(cluster).catalog.copy();
+    }
+
+    /** Ends every process, and serves another catalog. The model no longer follows the commits, so the caller must judge what becomes of the table. */
+    public void replaceCatalog(Supplier<MemoryCatalog> other) {
+        isModelled = false;
+        damage.catalogGoesBack();
+        close();
+        machine.runFor(Duration.ofSeconds(1));
+        serve(other.get());
+    }
+
     private void serve(MemoryCatalog catalog) {
-        Network network = new Network(
-                machine,
-                dice,
-                new MemoryNode(catalog),
-                (commit, sender) -> observer().saved(commit, sender));
+        Network network = new Network(machine, dice, new MemoryNode(catalog), (commit, sender) -> {
+            if (isModelled) {
+                observer().saved(commit, sender);
+            }
+        });
         cluster = new Cluster(
-                network, new Observer(this, FedcatClient.connect(network.url().toString())));
+                catalog,
+                network,
+                new Observer(this, FedcatClient.connect(network.url().toString())));
     }
 
     /** Starts a process, which runs in turns with the others. Every other one is in danger of one of this history's faults. */
