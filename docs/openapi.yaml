@@ -1741,6 +1741,7 @@ components:
               identity: {$ref: "#/components/schemas/Text", description: Of the log.}
               name_digest: {type: string, description: "The MD5 of `IDENTITY/TABLE`, as a UUID of version 3."}
               start: {$ref: "#/components/schemas/LaneVector", description: From where it shows each lane now.}
+              place_digest: {type: string, description: "The same digest of `LOCATION/TABLE`, which tells the log from its copies."}
     RetentionUpdate:
       type: object
       required: [since, recent]

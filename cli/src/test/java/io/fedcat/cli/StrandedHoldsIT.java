@@ -37,6 +37,22 @@ class StrandedHoldsIT extends OnALog {
     }
 
     @Test
+    void aTableThatCameBackFromACopyKeepsItsRecords() throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        sharer.run("table relocate @ log", copyOfTheLog()).text();
+        sharer.awaitHorizon();
+        awaitHorizon();
+        sharer.run("collector @ --once").text();
+        sharer.run("table relocate @ log", log).text();
+        awaitHorizon();
+
+        run("collector @ --once");
+        run("collector @ --once");
+
+        assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
     void aRelocationToAnotherSpellingEndsNoHold() throws IOException {
         StrandedHoldsIT sharer = shareTenMovedRecords();
         sharer.run("table relocate @ log", Files.createSymbolicLink(copy, log)).text();

@@ -38,7 +38,8 @@ public final class Sharers {
                         .forEach(identity -> sharers.add(new Retention.Sharer(
                                 identity,
                                 Retention.Sharer.digestOf(identity, other.name()),
-                                source.lanes().start())));
+                                source.lanes().start(),
+                                Retention.Sharer.placeOf(source.location(), other.name()))));
             }
         });
         return sharers;

@@ -68,8 +68,17 @@ public record Retention(
      * @param identity of the log
      * @param nameDigest see {@link #digestOf}. Whoever may read this table need not be allowed to see the other's name.
      * @param start from where it shows each lane now
+     * @param placeDigest see {@link #placeOf}. It tells a log from its copies, which have the same identity. An earlier release gives none.
      */
-    public record Sharer(String identity, String nameDigest, LaneVector start) {
+    public record Sharer(
+            String identity,
+            String nameDigest,
+            LaneVector start,
+            @Omittable @Nullable String placeDigest) {
+        public static String placeOf(String location, TableName table) {
+            return digestOf(location, table);
+        }
+
         public static String digestOf(String identity, TableName table) {
             return UUID.nameUUIDFromBytes((identity + "/" + table).getBytes(UTF_8))
                     .toString();

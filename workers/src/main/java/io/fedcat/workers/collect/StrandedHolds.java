@@ -56,7 +56,11 @@ final class StrandedHolds {
                         return;
                     }
                     old.discardKept(former.schemaId());
-                    old.holds().releaseForACopy(context.table(), retention.version());
+                    old.holds()
+                            .releaseForACopy(
+                                    context.table(),
+                                    retention.version(),
+                                    List.of(Retention.Sharer.placeOf(location, context.table())));
                 }
                 log.board().remove(List.of(name));
             } catch (StoreException perhapsRetired) {

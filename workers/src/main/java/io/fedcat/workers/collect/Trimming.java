@@ -1,6 +1,7 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -10,6 +11,7 @@ import io.fedcat.workers.publish.Joining;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** An operator's word that collectors know every table that reads a log. They trim nothing of a topic without it. */
 public final class Trimming {
@@ -37,12 +39,16 @@ public final class Trimming {
         Table table = new TableClient(context).table();
         Source log = table.source(source);
         // Read first, so that the hold of a table that comes meanwhile stays. The catalog refuses it in quarantine.
-        long version = new TableClient(context).retention().version();
+        Retention retention = new TableClient(context).retention();
         if (new StrandedHolds(context).mayHave(other, log.location())) {
             throw ErrorCode.SOURCE_NOT_EMPTY.exception(
                     "expected %s not to read %s; found that it may. Detach the log from it, and its collector ends its hold",
                     other, log.location());
         }
-        context.stores().log(table, log).holds().releaseForACopy(other, version);
+        List<String> places = retention.sharers().stream()
+                .filter(sharer -> sharer.nameDigest().equals(Retention.Sharer.digestOf(sharer.identity(), other)))
+                .flatMap(sharer -> Stream.ofNullable(sharer.placeDigest()))
+                .toList();
+        context.stores().log(table, log).holds().releaseForACopy(other, retention.version(), places);
     }
 }

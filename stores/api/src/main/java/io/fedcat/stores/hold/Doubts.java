@@ -78,7 +78,7 @@ record Doubts(Notes notes, Roster roster, Readers readers, CatalogId catalogId) 
         long missing = sharers.stream()
                 .filter(sharer -> found.entrySet().stream()
                         .noneMatch(note -> note.getKey().startsWith(Holds.ELSEWHERE)
-                                ? note.getValue().holder().is(sharer)
+                                ? note.getKey().startsWith(Holds.ELSEWHERE + sharer.placeDigest())
                                 : note.getValue().covers(sharer, retention.version())))
                 .count();
         return missing == 0

@@ -237,9 +237,14 @@ public final class Holds {
         return unheld(unheld);
     }
 
-    /** As {@link #release}, for a table that reads a copy of this log. The catalog goes on listing it as a sharer, by the log's identity. */
-    public void releaseForACopy(TableName table, long version) {
-        notes.post(ELSEWHERE, Note.of(catalogId, table, version, LaneVector.EMPTY));
+    /**
+     * As {@link #release}, for a table that reads a copy of this log. The catalog goes on listing it as a sharer, by the log's identity.
+     *
+     * @param places see {@link Retention.Sharer#placeDigest}. It needs no hold only while it is at one of them, since it may come back.
+     */
+    public void releaseForACopy(TableName table, long version, List<String> places) {
+        places.forEach(
+                place -> notes.post(ELSEWHERE + place + "-", Note.of(catalogId, table, version, LaneVector.EMPTY)));
         release(table, version);
     }
 
