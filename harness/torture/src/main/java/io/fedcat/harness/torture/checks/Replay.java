@@ -2,13 +2,9 @@ package io.fedcat.harness.torture.checks;
 
 import io.fedcat.harness.torture.checks.model.Rules;
 import io.fedcat.harness.torture.checks.model.TableState;
-import io.fedcat.harness.torture.history.Event.ClockRead;
-import io.fedcat.harness.torture.history.Event.CutRead;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recording;
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.HandOff;
-import io.fedcat.model.table.Field;
 import io.fedcat.model.table.TableName;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** Every table at every version, worked out from the saved commits alone. */
 final class Replay {
@@ -26,17 +21,10 @@ final class Replay {
     /** @param certainThrough the last version that no commit of unknown outcome can have come before */
     Replay(Recording recording, Ledger ledger, long certainThrough, Findings findings) {
         this.certainThrough = certainThrough;
-        Set<Field> seenInAnUpgrade = fieldsSeenInAnUpgrade(recording);
+        KeysInAnUpgrade keys = KeysInAnUpgrade.of(recording);
         ledger.commits().headMap(certainThrough, true).forEach((version, saved) -> {
             Rules.Verdict verdict = Rules.judge(saved.commit(), version, table -> at(table, version - 1));
-            verdict.tables()
-                    .forEach((table, state) -> changes(table)
-                            .put(
-                                    version,
-                                    state.map(next -> seenInAnUpgrade.isEmpty()
-                                                    || next.table().schema().id() != version
-                                            ? next
-                                            : next.withKeysUsedAgain(seenInAnUpgrade::contains))));
+            verdict.tables().forEach((table, state) -> changes(table).put(version, state.map(keys::appliedTo)));
             verdict.breaches()
                     .forEach(breach ->
                             findings.violated(breach.promise(), breach.reason() + ", yet this was saved: " + saved));
@@ -45,20 +33,6 @@ final class Replay {
                 findings.kept(Promise.MOVES_CHANGE_NO_ROW);
             }
         });
-    }
-
-    /** No reply says at which version the level rose, so in a run that began below 15 the cuts must tell which rule gave a key. */
-    private static Set<Field> fieldsSeenInAnUpgrade(Recording recording) {
-        if (recording.all(ClockRead.class).allMatch(read -> read.clock().level().has(FormatLevel.LEVEL_15))) {
-            return Set.of();
-        }
-        return recording
-                .all(CutRead.class)
-                .flatMap(cut -> cut.tables().stream())
-                .distinct()
-                .flatMap(number -> recording.table(number).sources().stream())
-                .flatMap(source -> source.mapping().stream())
-                .collect(Collectors.toSet());
     }
 
     boolean covers(long version) {

@@ -10,10 +10,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** What an alter does to a table. The workload sends only edits that fit the schema which they name. */
@@ -22,7 +20,7 @@ final class SchemaRules {
     private final List<Column> columns;
     private final List<Source> sources;
     private final Map<TableState.Added, LaneVector> marks;
-    private Set<String> formerKeys;
+    private Map<String, Long> formerKeys;
     private int lastColumn;
     private long remappedAt;
 
@@ -93,8 +91,8 @@ final class SchemaRules {
 
     private void lose(Source source, Field field) {
         if (source.kind() == SourceKind.LOG && !field.name().contains(uniqueInfix(field.since()))) {
-            formerKeys = new HashSet<>(formerKeys);
-            formerKeys.add(field.name());
+            formerKeys = new HashMap<>(formerKeys);
+            formerKeys.put(field.name(), version);
         }
     }
 
@@ -104,7 +102,7 @@ final class SchemaRules {
                     column.id(), column.name() + uniqueInfix(version) + Long.toHexString(add.salt()), version, false);
         }
         String fresh = Source.freshField(source.kind(), source.fieldOffset(), column);
-        boolean taken = (source.kind() == SourceKind.LOG && formerKeys.contains(fresh))
+        boolean taken = (source.kind() == SourceKind.LOG && formerKeys.containsKey(fresh))
                 || source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
         return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false);
     }

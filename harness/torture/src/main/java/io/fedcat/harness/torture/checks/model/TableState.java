@@ -17,8 +17,7 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * A table as the documents say that it must be, and what they imply that the catalog remembers about it.
@@ -30,7 +29,7 @@ import java.util.function.Predicate;
  * @param corrected the corrections to rows that are still in the row store
  * @param seals those of its seals that still cover a row. Their claims may have ended.
  * @param marks how far a source had got when a column was added: a log's ends, or a row store's revisions
- * @param formerKeys those of its log that columns have lost
+ * @param formerKeys those of its log that columns have lost, each with the version at which one last did
  */
 public record TableState(
         Table table,
@@ -40,7 +39,7 @@ public record TableState(
         List<Corrected> corrected,
         List<Seal> seals,
         Map<Added, LaneVector> marks,
-        Set<String> formerKeys) {
+        Map<String, Long> formerKeys) {
     public record Added(String source, int column) {}
 
     /** @param revision the first that shows the correction */
@@ -58,7 +57,7 @@ public record TableState(
         Schema plain = new Schema(version, columns);
         Schema schema = keyed == null ? plain : new Schema(version, columns, keyed.in(plain), null);
         Table table = new Table(create.table(), version, version, schema, sources);
-        return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of(), Set.of());
+        return new TableState(table, columns.size(), 0, 0, List.of(), List.of(), Map.of(), Map.of());
     }
 
     /** The first position or revision of a lane at which a field has values. */
@@ -72,8 +71,8 @@ public record TableState(
         return field.name().contains(SchemaRules.uniqueInfix(field.since())) ? 0 : mark(source, field, lane);
     }
 
-    /** Below format level 15 an added column gets a dropped one's key. This gives it to those that were seen to have it. */
-    public TableState withKeysUsedAgain(Predicate<Field> wasSeen) {
+    /** Below format level 15 an added column gets a dropped one's key. The test is shown such a field, and when its key was lost. */
+    public TableState withKeysUsedAgain(BiPredicate<Field, Long> gotIt) {
         TableState state = this;
         for (Source source : table.sources()) {
             List<Field> mapping = new ArrayList<>(source.mapping());
@@ -82,7 +81,9 @@ public record TableState(
                 Field again = new Field(field.column(), key, table.changedAt(), false);
                 boolean isFree = source.mapping().stream()
                         .noneMatch(other -> other.name().equals(key));
-                return formerKeys.contains(key) && isFree && wasSeen.test(again) ? again : field;
+                Long lostAt = formerKeys.get(key);
+                boolean isNew = field.since() == table.changedAt() && !field.exposed();
+                return isNew && lostAt != null && isFree && gotIt.test(again, lostAt) ? again : field;
             });
             state = state.with(state.table.with(source.with(mapping, source.marks())));
         }
