@@ -291,6 +291,35 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     @Test
+    void aNullInTheOldKeysDeleteDoesNotMakeThePlaceholderAValue() {
+        send(change("c", 10, "'id':1,'status':'a','note':'long'"));
+        add("note", "string");
+
+        send(change("d", 20, "'id':1"), change("c", 20, "'id':2,'status':'a','note':" + LEFT_OUT));
+
+        assertThat(query("SELECT note FROM @ WHERE id = 2")).containsExactly("null");
+    }
+
+    /** The timestamp makes it a topic's record, which would have a header if it changed a key. */
+    @Test
+    void aDefaultInADeleteWithoutASchemaKeepsNoRow() {
+        for (int id = 1; id <= 2; id++) {
+            sql("INSERT INTO @ (id, status) VALUES (%s, 'own')".formatted(id));
+
+            send(
+                    change("c", 10 * id, "'status':'paid','id':" + id),
+                    "{\"record_timestamp()\":1,"
+                            + change("d", 10 * id + 1, "'status':'new','id':" + id)
+                                    .substring(1));
+
+            assertThat(rows()).isEmpty();
+            assertThat(table().edits().setAside())
+                    .as("since a deferrable key could send the same")
+                    .isEqualTo(id);
+        }
+    }
+
+    @Test
     void aDefaultThatMayStandForANullStopsItsLane() {
         String optional = "'type':'string','optional':true,'default':'new'";
         UnaryOperator<String> replacingNulls = record -> record.replace("\"lsn\"", "\"snapshot\":\"false\",\"lsn\"");

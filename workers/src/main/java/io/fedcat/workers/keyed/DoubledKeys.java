@@ -138,6 +138,10 @@ final class DoubledKeys {
                             ? new Verdict(Left.THE_LATER, true)
                             : new Verdict(Left.NO_ROW, false);
         }
+        if (!namesTheEarlier && !seemsDeferred && named.mayHaveDefaults()) {
+            // Nothing speaks for a deferrable key, and values that are no known row's may be the columns' defaults.
+            return new Verdict(Left.NO_ROW, true);
+        }
         if (!isDeferrable) {
             states.mark(Mark.DEFERRABLE.of(Mark.TABLE), delete.order());
         }

@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells rows apart by their values, for a few of a round's keys: their published rows, their new ones, and those that their deletes name. */
 final class Fingerprints {
-    /** @param mayBeOnlyAKey whether its values may be no row's */
-    record Deleted(long values, boolean mayBeOnlyAKey, boolean changesAKey) {}
+    /**
+     * @param mayBeOnlyAKey whether its values may be no row's
+     * @param mayHaveDefaults whether they may be defaults that it does not name, while its headers show that it changes no key
+     */
+    record Deleted(long values, boolean mayBeOnlyAKey, boolean mayHaveDefaults, boolean changesAKey) {}
 
     /** That of a row which could not be read. */
     static final long UNKNOWN = 0;
 
-    private static final Deleted UNREAD = new Deleted(-1, false, false);
+    private static final Deleted UNREAD = new Deleted(-1, false, false, false);
 
     private final ChangeRound round;
     private final KeyIndex index;
@@ -76,6 +79,7 @@ final class Fingerprints {
                         new Deleted(
                                 of(images, place -> images.before(batch, row, place)),
                                 images.mayBeOnlyAKey(batch, row),
+                                !images.showsDefaults(batch, row) && images.changesNoKey(batch, row),
                                 images.changesAKey(batch, row))));
         return true;
     }

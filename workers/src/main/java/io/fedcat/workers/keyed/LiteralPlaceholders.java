@@ -66,6 +66,11 @@ final class LiteralPlaceholders {
             if (before != null || (suspect.withBefore.equals(batch.origin(row)) && images.changesNoKey(batch, row))) {
                 images.places().stream()
                         .filter(suspect.columns::get)
+                        // A delete that has only the key has a null for a long value too, and the table's row may lack
+                        // that value.
+                        .filter(column -> before == null
+                                || before.get(column) != null
+                                || suspect.withBefore.equals(batch.origin(row)))
                         .forEach(column -> found.add(new Literal(
                                 batch.origin(row),
                                 column,

@@ -112,6 +112,11 @@ public final class RowImages {
         });
     }
 
+    /** Without a schema in the record, any value of a {@code before} that has only the key could be its column's default. */
+    public boolean showsDefaults(Batch images, int row) {
+        return !images.column(SCHEMA).isNull(row);
+    }
+
     private static boolean isFiller(JsonNode value) {
         return value.isContainerNode()
                 ? value.valueStream().allMatch(RowImages::isFiller)
