@@ -1,10 +1,12 @@
 package io.fedcat.engines.flight.server;
 
+import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.flight.link.Access;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -72,16 +74,26 @@ final class StoreSecrets {
                 requireSourceAt(location, wish);
                 proven.add(location);
             }
-            all.settings().putAll(own);
+            NamedVariables variables = new NamedVariables(settings.at(new Location(location)));
+            own.forEach((prefix, some) -> all.settings().put(prefix, variables.putInto(some)));
             all.properties().putAll(keys);
         }
         return all;
     }
 
+    /** The newest cut needs no pin, for which there may be no room. Only a source that has gone since needs the query's own version. */
     private void requireSourceAt(String location, Access.Wish wish) {
         TableName name = TableName.parse(wish.table());
-        try (HeldCut held = CutSource.at(callers.catalogAs(wish.credential()), wish.version())
-                .take(List.of(name))) {
+        FedcatClient catalog = callers.catalogAs(wish.credential());
+        try {
+            requireSourceAt(location, name, CutSource.newest(catalog));
+        } catch (CatalogException notInTheNewest) {
+            requireSourceAt(location, name, CutSource.at(catalog, wish.version()));
+        }
+    }
+
+    private void requireSourceAt(String location, TableName name, CutSource cuts) {
+        try (HeldCut held = cuts.take(List.of(name))) {
             Table table = held.cut().table(name);
             settings.locations().admit(table);
             if (table.sources().stream().map(Source::location).noneMatch(location::equals)) {
