@@ -42,7 +42,7 @@ Equal bytes may be a repeat, a renamed file, a copy or another day's rows.
 | The path alone | Every renamed directory would be refused. Not built. |
 | The name, or a name like `calls (1).csv` | Days' directories have files of one name, and a browser numbers the next day's download too. Not built. |
 | The time of writing | One job writes several files within a tick of the clock. Not built. |
-| The real path, or else the inode with that time | Chosen, from level 15. An archive's files share a time of whole seconds, and may get one inode in turn, so those also need the inode's own time. |
+| The real path, or else the inode with that time | Chosen, from level 15. An archive's files share a time of whole seconds, and may get one inode in turn, so those also need the time of the inode's creation, or of its last change where none is kept. |
 
 The same bytes at the same path, or from a pipe, count as a repeat. A job's retry that writes its file anew does exactly what the next day's run does, so only the user can tell them apart, with `--again`.
 An entry from before level 15 has no identity, and takes that of the next equal file that a load commits beside it. Refusing there would stop every job that names its whole directory.

@@ -3,6 +3,7 @@ package io.fedcat.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.model.change.SetProgress;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
@@ -117,6 +119,34 @@ class RepeatedInputsIT extends LoadedTables {
         load(monday).text();
         load(Files.move(tuesday, home.resolve("done.csv"))).text();
         assertThat(sql(COUNTS)).containsExactly("2,1");
+    }
+
+    @Test
+    void anArchivesFileIsKnownAfterARenameButNotTakenForTheNext() throws IOException {
+        create("id long", "").text();
+        FileTime packed = FileTime.fromMillis(1_700_000_000_000L);
+        Path monday = Files.setLastModifiedTime(write("monday.csv", "id\n4\n"), packed);
+        assumeTrue(!packed.equals(Files.getAttribute(monday, "creationTime")), "no time of creation is kept here");
+        load(monday).text();
+
+        Path done = Files.move(monday, home.resolve("done.csv"));
+        assertThat(load(done, "--copies=load").text()).startsWith("Loaded 0 rows");
+
+        Files.delete(done);
+        load(Files.setLastModifiedTime(write("tuesday.csv", "id\n4\n"), packed))
+                .assertFailed(ExitCode.REFUSED, "--copies");
+    }
+
+    @Test
+    void aSkippedCopyLeavesTheOriginalKnown() throws IOException {
+        create("id long", "").text();
+        Path original = write("in/monday.csv", "id\n4\n");
+        load(original).text();
+        load(write("resent/monday.csv", "id\n4\n"), write("resent/tuesday.csv", "id\n5\n"), "--copies=skip")
+                .text();
+
+        load(original, "--copies=load").text();
+        assertThat(sql(COUNTS)).containsExactly("2,2");
     }
 
     @Test

@@ -156,12 +156,14 @@ final class FileHistory {
         List<KnownFile> known = requireNonNull(input.get(file));
         Match earlier = matches.get(file);
         if (earlier != null) {
-            if (paged.contains(earlier.entry())
-                    && knows(file)
-                    && !earlier.entry().file.isOtherThan(wholeOf(file))) {
-                return;
+            boolean isACopy =
+                    earlier.entry().state == State.WHOLE && earlier.entry().file.isOtherThan(wholeOf(file));
+            if (!isACopy) {
+                if (paged.contains(earlier.entry()) && knows(file)) {
+                    return;
+                }
+                entries.remove(earlier.entry());
             }
-            entries.remove(earlier.entry());
         }
         State state = done == 0 ? State.WAITING : done == known.size() ? State.WHOLE : State.BEGUN;
         KnownFile now = done == 0 ? wholeOf(file) : known.get(done - 1);

@@ -26,9 +26,16 @@ record FileIdentity(String path, String node) {
         }
         FileTime written = Files.getLastModifiedTime(file);
         // The files of an archive share a time of whole seconds, and one may get the inode of another that was deleted.
-        Object unpacked =
-                written.toInstant().get(ChronoField.NANO_OF_SECOND) == 0 ? Files.getAttribute(file, "unix:ctime") : "";
+        Object unpacked = written.toInstant().get(ChronoField.NANO_OF_SECOND) == 0 ? birthOf(file, written) : "";
         return new FileIdentity(path, digestOf(Files.getAttribute(file, "unix:ino") + " " + written + " " + unpacked));
+    }
+
+    /** Where no time of creation is kept, Java gives that of writing. The inode's last change must then do, though a rename is one. */
+    private static Object birthOf(Path file, FileTime written) throws IOException {
+        Object created = Files.getAttribute(file, "creationTime");
+        return created instanceof FileTime time && time.toMillis() > 0 && !time.equals(written)
+                ? created
+                : Files.getAttribute(file, "unix:ctime");
     }
 
     static FileIdentity parse(String text) {
