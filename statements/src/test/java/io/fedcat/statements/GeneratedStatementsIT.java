@@ -262,6 +262,11 @@ class GeneratedStatementsIT {
                 union + "SELECT CASE WHEN id = 1 THEN s END FROM n.t",
                 union + "BY NAME SELECT p FROM (SELECT s AS p FROM n.t)",
                 union + "SELECT s FROM '" + file + "'",
+                union + "SELECT a.s FROM '" + file + "' WHERE s IN (SELECT a.s FROM '" + file + "')",
+                union + "SELECT b.s FROM '" + file + "' b",
+                union + "SELECT s FROM '" + file + "' WHERE filename LIKE '%.csv'",
+                union + "SELECT s FROM read_csv('" + file + "', header = true) WHERE filename LIKE '%.csv'",
+                union + "SELECT s FROM read_csv('" + file + "', header = true) WITH ORDINALITY",
                 union + "SELECT c.s FROM read_csv('" + file + "', header = true) c")) {
             statements.execute("DELETE FROM n.t");
             statements.execute("INSERT INTO n.t (id, s) VALUES (1, %s)".formatted(text));
@@ -279,10 +284,19 @@ class GeneratedStatementsIT {
     }
 
     @Test
+    void aQueryWhoseCastsCannotBeSeenIsRefused() throws IOException {
+        Path file = Files.writeString(dir.resolve("b.csv"), "s\n[1]\n");
+        String read = " UNION ALL SELECT read_csv.s FROM read_csv('%s', header = true)".formatted(file);
+        assertThatThrownBy(() -> statements.execute("INSERT INTO n.t (l) SELECT [2]" + read + read))
+                .hasMessageContaining("an alias");
+    }
+
+    @Test
     void anExplicitCastOfTextIsDuckDbs() throws SQLException {
         compare("INSERT INTO n.t (s) VALUES ('[7]')");
         compare("INSERT INTO n.t (l, u, n) SELECT s::bigint[] AS x, x AS y, Y[1] FROM n.t");
         compare("UPDATE n.t SET l = cast_to_type(s, l)");
+        compare("UPDATE n.t SET u = array_to_string(s::varchar[], ',')");
     }
 
     @Test

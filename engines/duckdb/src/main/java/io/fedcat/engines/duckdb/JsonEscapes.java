@@ -1,6 +1,7 @@
 package io.fedcat.engines.duckdb;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.engines.duckdb.TextEdits.Span;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,13 +43,65 @@ final class JsonEscapes {
     /** @param database has a stand-in for each of the query's tables */
     static String keptIn(String select, Database database) {
         JsonEscapes escapes = new JsonEscapes(database, select);
-        JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := false, skip_null := true)"
-                .formatted(Sql.string(NamedFiles.withStandIns(select, escapes.tree, database)))));
-
-        Trees.nodesOfType(plan, "OPERATOR_CAST").stream()
-                .filter(cast -> parsesText(cast.at("/arguments/0"), cast.path("return_type")))
-                .forEach(escapes::mend);
+        NamedFiles.StandIns standIns = NamedFiles.withStandIns(select, escapes.tree, database);
+        JsonNode plan = escapes.planOf(standIns.select());
+        if (isUnbound(plan)) {
+            standIns.addVirtualColumns(database);
+            plan = escapes.planOf(standIns.select());
+        }
+        if (isUnbound(plan) && NamedFiles.mayBeRead(escapes.tree) && escapes.binds(select)) {
+            throw new QueryException("expected to see how the query casts the text of its files; could not."
+                    + " Nothing was changed. Give each file an alias, as in FROM 'ports.csv' p");
+        }
+        List<JsonNode> casts = castsOfText(plan);
+        List<JsonNode> marked = casts.isEmpty() ? casts : escapes.withWrittenCastsMarked(standIns.select());
+        for (int i = 0; i < casts.size(); i++) {
+            if (marked.size() != casts.size()
+                    || !marked.get(i).at("/function_data/try_cast").asBoolean()) {
+                escapes.mend(casts.get(i));
+            }
+        }
         return escapes.edits.result();
+    }
+
+    private static boolean isUnbound(JsonNode plan) {
+        return plan.path("error_type").asText().matches("(?i)binder|catalog|parser");
+    }
+
+    private JsonNode planOf(String select) {
+        return Trees.parse(database.text(
+                "SELECT json_serialize_plan(%s, optimize := false, skip_null := true)".formatted(Sql.string(select))));
+    }
+
+    /** A query that does not will fail with DuckDB's own words when it is run. */
+    private boolean binds(String select) {
+        try {
+            database.execute("DESCRIBE " + select);
+            return true;
+        } catch (QueryException mistaken) {
+            return false;
+        }
+    }
+
+    private static List<JsonNode> castsOfText(JsonNode plan) {
+        return Trees.nodesOfType(plan, "OPERATOR_CAST").stream()
+                .filter(cast -> parsesText(cast.at("/arguments/0"), cast.path("return_type")))
+                .toList();
+    }
+
+    /** A macro's argument loses its place. So this plans the query with TRY_CAST for each written cast, which DuckDB never adds. */
+    private List<JsonNode> withWrittenCastsMarked(String select) {
+        JsonNode marked = ParsedQuery.treeOf(database, select);
+        List<JsonNode> written = Trees.nodesOfType(marked, "OPERATOR_CAST");
+        written.forEach(cast -> ((ObjectNode) cast).put("try_cast", true));
+        try {
+            return written.isEmpty()
+                    ? written
+                    : castsOfText(planOf(
+                            database.text("SELECT json_deserialize_sql(%s)".formatted(Sql.string(marked.toString())))));
+        } catch (QueryException cannotBePrinted) {
+            return List.of();
+        }
     }
 
     private void mend(JsonNode cast) {
