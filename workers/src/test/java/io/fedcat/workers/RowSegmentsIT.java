@@ -10,6 +10,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.CoverExtension;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
@@ -63,6 +64,11 @@ class RowSegmentsIT extends OnOneTable {
 
         assertThat(asAFrontHasThem(after)).isEqualTo(sorted(corrected));
         assertThat(asAFrontHasThem(before)).isEqualTo(sorted(old));
+        try (Stores reader = new Stores()) {
+            assertThatThrownBy(() -> throughCache(reader, after))
+                    .isInstanceOf(MissingDataException.class)
+                    .hasMessageContaining(rows.toString());
+        }
     }
 
     @Test
