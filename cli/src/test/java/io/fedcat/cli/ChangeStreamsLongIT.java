@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -215,6 +217,38 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         }
         run("bad-records --set-aside shop." + name).text();
         assertThat(publishedRows(name)).containsExactly("1 new", "2 other");
+    }
+
+    @Test
+    void aDamagedBatchHoldsBackOnlyTheKeysThatWaitBehindIt() throws IOException {
+        createKeyed("rotten", 3, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        String row = "{\"id\": %s, \"status\": \"%s\"}";
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer()) {
+            for (int copy = 0; copy < 5; copy++) {
+                send(producer, new ProducerRecord<>("rotten", 1, now, "3", row.formatted(3, "sound")));
+            }
+            producer.flush();
+            send(producer, new ProducerRecord<>("rotten", 1, now + 1, "1", row.formatted(1, "old")));
+            for (int copy = 0; copy < 20; copy++) {
+                send(producer, new ProducerRecord<>("rotten", 1, now + 1, "4", row.formatted(4, "last")));
+            }
+            send(producer, new ProducerRecord<>("rotten", 0, now + 2, "1", row.formatted(1, "new")));
+            send(producer, new ProducerRecord<>("rotten", 2, now + 3, "2", row.formatted(2, "other")));
+        }
+        try (Stream<Path> files = Files.walk(dir, 3);
+                Stores stores = new Stores()) {
+            Path segment = files.filter(file -> file.endsWith("rotten-1"))
+                    .findAny()
+                    .orElseThrow()
+                    .resolve("0".repeat(20) + ".log");
+            String sound = Files.readString(segment, ISO_8859_1);
+            Files.writeString(segment, sound.replace("sound", "round"), ISO_8859_1, StandardOpenOption.WRITE);
+            run("publisher --once shop.rotten");
+            assertThat(rowsOf(stores, "shop.rotten")).containsOnlyKeys("2");
+            Files.writeString(segment, sound, ISO_8859_1, StandardOpenOption.WRITE);
+        }
+        assertThat(publishedRows("rotten")).containsExactly("1 new", "2 other", "3 sound", "4 last");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.fedcat.statements;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -265,6 +266,25 @@ class KeyedTableIT extends KeyedTables {
         assertThat(table().edits().setAside()).isEqualTo(1);
         moveAndFold();
         assertVerified();
+    }
+
+    @Test
+    void aDamagedRecordStopsOnlyItsLane() throws IOException {
+        create(ORDERED);
+        append(1, IntStream.range(2, 1000).mapToObj(id -> put(id, 1, "sound")).toList());
+        append(1, List.of(put(2, 2, "b")));
+        try (Stream<Path> files = Files.list(dir.resolve("log/lane-1"))) {
+            Path segment = files.filter(file -> file.toString().endsWith(".segment"))
+                    .findAny()
+                    .orElseThrow();
+            Files.writeString(
+                    segment, Files.readString(segment, ISO_8859_1).replaceFirst("sound", "round"), ISO_8859_1);
+        }
+        send(put(1, 1, "a"));
+        assertThat(rows()).containsExactly("1:a");
+        assertThat(publisher.obstacle().orElseThrow()).contains("Lane 1");
+        send(put(1, 2, "c"));
+        assertThat(rows()).containsExactly("1:c");
     }
 
     @Test

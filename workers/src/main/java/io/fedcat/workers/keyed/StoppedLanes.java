@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +109,10 @@ public final class StoppedLanes implements AutoCloseable {
                             stateOf(table, log, lane),
                             table.schema().orderColumns().size(),
                             log.lanes().end().get(lane)));
-            if (ends.get(lane) > backlog.end) {
-                read(table, log, LaneRange.of(lane, backlog.end, ends.get(lane)), backlog);
+            ToLongFunction<LaneRange> reading = range -> readUpToFailure(table, log, range, backlog);
+            while (ends.get(lane) > backlog.end) {
+                LaneRange rest = LaneRange.of(lane, backlog.end, ends.get(lane));
+                backlog.end = endOfDamage(rest.onFrom(reading.applyAsLong(rest)), reading);
             }
         }
     }
@@ -157,6 +160,34 @@ public final class StoppedLanes implements AutoCloseable {
         backlogs.clear();
     }
 
+    /** Searches a range that begins with damage, since a frame or batch of many records fails as a whole. */
+    private static long endOfDamage(LaneRange range, ToLongFunction<LaneRange> reading) {
+        long damaged = range.from();
+        long sound = range.to();
+        while (damaged + 1 < sound) {
+            long probe = damaged + Math.min(damaged - range.from() + 1, (sound - damaged) / 2);
+            if (reading.applyAsLong(range.onFrom(probe).upTo(probe + 1)) > probe) {
+                sound = probe;
+            } else {
+                damaged = probe;
+            }
+        }
+        return sound;
+    }
+
+    /** @return the first position that the log cannot give, or else the range's end */
+    private long readUpToFailure(Table table, Source log, LaneRange range, Backlog backlog) {
+        try {
+            read(table, log, range, backlog);
+            return range.to();
+        } catch (StoreException e) {
+            if (!(e instanceof RecordFailure at)) {
+                throw e;
+            }
+            return Math.min(Math.max(at.position(), range.from()), range.to());
+        }
+    }
+
     private void read(Table table, Source log, LaneRange range, Backlog backlog) {
         ChangeRecords format = ChangeRecords.ofKeys(table, log);
         KeyReader keys = new KeyReader(table.schema(), KeyReader.columnsOf(table.schema()));
@@ -184,7 +215,6 @@ public final class StoppedLanes implements AutoCloseable {
                                         : other);
                     }
                 }));
-        backlog.end = range.to();
     }
 
     private interface Timed {
