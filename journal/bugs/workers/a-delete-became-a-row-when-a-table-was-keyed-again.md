@@ -8,7 +8,7 @@ Found by an independent test of keyed tables.
 
 **Cause.** Only a keyed table read a record's op, and keying a table compared only its rows.
 
-**Fix.** Keying a table applies the deletes that its log still holds. That missed those which were trimmed, so after `--off` the publisher also notes each delete among the graves before it publishes it.
+**Fix.** Keying a table applies the deletes that its log still holds. That missed those which were trimmed, so after an `--off` at format level 15 the publisher also notes each delete among the graves before it publishes it.
 
 **Test.** `UpsertCommandIT.keyingATableAppliesTheDeletesThatItsLogHolds`, `ChangeStreamsLongIT.theDeletesOfATableThatWasPlainMeanwhileOutlastTheirRecords`.
 

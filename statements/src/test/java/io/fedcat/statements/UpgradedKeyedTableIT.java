@@ -71,6 +71,20 @@ class UpgradedKeyedTableIT extends KeyedTables {
         assertThat(rows()).isEmpty();
     }
 
+    /** A release of level 14 takes a file of noted deletes for the graves of another order. */
+    @Test
+    void aTableThatIsMadePlainNotesDeletesOnlyFromLevel15On() {
+        client.cluster().raiseLevel(FormatLevel.LEVEL_14).join();
+        create(ORDERED);
+        Rekeying.turnOff(context(), false);
+        assertThat(table().edits().ofGraves()).isEmpty();
+
+        Rekeying.apply(context(), ORDERED, Set.of());
+        upgrade();
+        Rekeying.turnOff(context(), false);
+        assertThat(table().edits().ofGraves()).hasSize(1);
+    }
+
     private void upgrade() {
         client.cluster().raiseLevel(FormatLevel.NEWEST).join();
     }
