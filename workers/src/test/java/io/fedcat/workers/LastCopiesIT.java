@@ -5,19 +5,31 @@ import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.request.ReleaseBackup;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store has lost rows that the cache still has. */
@@ -53,8 +65,81 @@ class LastCopiesIT extends OnOwnCatalog {
         assertThat(Volumes.filesIn(dir, "/rescued/")).isEmpty();
     }
 
+    static Stream<Arguments> edits() {
+        return Stream.of(
+                arguments("float", 1.5f, widening("double"), Map.of("x", 1.5)),
+                arguments("decimal(5,0)", BigDecimal.TEN, widening("decimal(30,0)"), Map.of("x", BigDecimal.TEN)),
+                arguments("int", 7, List.of(new SchemaEdit.Rename("x", "y")), Map.of("y", 7)),
+                arguments("int", 7, List.of(new SchemaEdit.Drop("x"), adding("x", "string")), Map.of()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("edits")
+    void aSalvageKeepsRowsThatWereCachedUnderAnotherSchema(
+            String type, Object value, List<SchemaEdit> edits, Map<String, Object> rescued) throws IOException {
+        cacheAndLose(type, value);
+        edits.forEach(shipments::alter);
+
+        Exported exported = salvageAndExportWithoutTheCache();
+
+        assertThat(exported.counts().missing()).isEqualTo(1);
+        assertThatThrownBy(() -> Exported.recovery(shipments).discard(TableRecovery.GiveUp.NOTHING))
+                .hasMessageContaining("--give-up 1");
+        assertThat(exported.rows("missing").get(0))
+                .containsEntry("id", 1000L)
+                .containsAllEntriesOf(rescued)
+                .hasSize(rescued.size() + 1);
+    }
+
     @Test
-    void aSalvageKeepsTheCachedRecordsThatALogLost() throws IOException {
+    void aSalvageKeepsRowsThatWereCachedBeforeAStructGrewAndARendererFailed() throws IOException {
+        cacheAndLose("struct<a:string>", Map.of("a", "inner"));
+        widening("struct<a:string,b:int>").forEach(shipments::alter);
+        assertThatThrownBy(() -> shipments.stores().cache(shipments.table()).render(shipments.table()))
+                .isInstanceOf(StoreException.class);
+
+        Exported exported = salvageAndExportWithoutTheCache();
+
+        assertThat(exported.counts().missing()).isEqualTo(1);
+        assertThat(exported.rows("missing").toString()).contains("inner");
+    }
+
+    @Test
+    void aSalvageKeepsRowsThatWereCachedBeforeARelocation() throws IOException {
+        cacheAndLose("int", 7);
+        shipments.commit(new RelocateSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                ROWS,
+                dir.resolve("standby").toString()));
+
+        assertThat(salvageAndExportWithoutTheCache().counts().missing()).isEqualTo(1);
+    }
+
+    private static List<SchemaEdit> widening(String type) {
+        return List.of(new SchemaEdit.Widen("x", ColumnType.parse(type)));
+    }
+
+    private static SchemaEdit adding(String column, String type) {
+        return new SchemaEdit.Add(column, ColumnType.parse(type));
+    }
+
+    /** Leaves only the cache with the row 1000, which has this value in a column x. */
+    private void cacheAndLose(String type, Object value) throws IOException {
+        shipments.alter(adding("x", type));
+        shipments.ingest(ROWS, 10);
+        reopenStores();
+        Path standby = Volumes.copy(dir.resolve(ROWS), dir.resolve("standby"));
+        new Ingester(shipments.context("ingest"), ROWS).write(List.of(Map.of("id", 1000L, "x", value)));
+        shipments.stores().cache(shipments.table()).render(shipments.table());
+        reopenStores();
+        Disk.deleteTree(dir.resolve(ROWS));
+        Volumes.copy(standby, dir.resolve(ROWS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSalvageKeepsTheCachedRecordsThatALogLost(boolean isRemapped) throws IOException {
         shipments.produce(1000);
         shipments.ingest(LOG, 1);
         backUp();
@@ -73,13 +158,24 @@ class LastCopiesIT extends OnOwnCatalog {
         Files.move(whole, dir.resolve(LOG));
         Exported.recovery(shipments).accept();
         shipments.stores().cache(shipments.table()).render(shipments.table());
+        if (isRemapped) {
+            shipments.alter(new SchemaEdit.Remap("status", LOG, "state"));
+        }
         reopenStores();
         Disk.deleteTree(dir.resolve(LOG));
         Files.move(trimmed, dir.resolve(LOG));
 
-        assertThat(salvageAndExportWithoutTheCache().counts().missing()
+        Exported exported = salvageAndExportWithoutTheCache();
+
+        assertThat(exported.counts().missing()
                         + shipments.scan(shipments.table()).size())
                 .isEqualTo(1001);
+        shipments.alter(adding("status_before_remap", "string"));
+        assertThat(exported.rows("missing"))
+                .isNotEmpty()
+                .allSatisfy(row -> assertThat(row)
+                        .containsEntry(isRemapped ? "status_before_remap" : "status", "loaded " + row.get("id"))
+                        .hasSize(3));
     }
 
     private Exported salvageAndExportWithoutTheCache() throws IOException {

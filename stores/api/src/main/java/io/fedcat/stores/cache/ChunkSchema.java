@@ -81,6 +81,14 @@ record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapp
         return HexFormat.of().formatHex(Sha256.of(out.toArray()));
     }
 
+    /** Whether the rows came from this source, which may have been relocated since, and not from an earlier one with its name. */
+    boolean isOf(ChunkSchema cut, Source cutSource) {
+        return source.equals(cut.source)
+                && (store.equals(cut.store)
+                        || cutSource.mapping().stream()
+                                .anyMatch(field -> field.choice().since() <= schemaId));
+    }
+
     /**
      * Compares this schema with that of a cut.
      *

@@ -161,6 +161,11 @@ public final class Projection {
         return new Projection(table, source, columns, fields);
     }
 
+    /** Columns in fields that the source's mapping may not have for them, as in a file that was written under another schema. */
+    public static Projection inFields(Table table, Source files, List<Column> columns, List<Field> fields) {
+        return new Projection(table, files, columns, fields);
+    }
+
     /** An attached file may have been another table's, whose origins mean nothing here. So it is asked for a field that no file has. */
     private static Field fieldOfOrigin(Source files, Column column) {
         return new Field(
