@@ -1,6 +1,6 @@
 # Strangers used up a node's connections
 
-Date: 2027-01-09. Area: security. Status: open. Ids: K26.
+Date: 2027-01-09. Area: security. Status: open. Ids: K26, suspects/60.
 
 Found by reading the documents, which named it as a limit, and then shown on a secured node.
 
