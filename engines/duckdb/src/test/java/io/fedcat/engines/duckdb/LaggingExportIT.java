@@ -237,6 +237,27 @@ class LaggingExportIT {
         assertThat(exporter.export(table.cut().table()).properties()).doesNotContainKey("split-lookback");
     }
 
+    @Test
+    void aValueThatCameAndDiedBetweenTwoSnapshotsRefusesNoEngine() throws IOException {
+        TestTable table = CATALOG.create("lagging.stillborn", "f float");
+        for (long first = 0; first < 40; first += 10) {
+            long dead = first;
+            check(table);
+            table.put(LOG, first, first + 10, id -> Map.of("f", id == dead || id == 39 ? -0.0f : 1.0f));
+            Cut cut = table.cut();
+            RowChanges.Builder changes = new RowChanges.Builder(cut.table(), cut.version());
+            TableScan.of(cut.table()).rows(CATALOG.stores()).toList().stream()
+                    .filter(row -> Long.valueOf(dead).equals(row.get(0)))
+                    .forEach(row -> changes.kill(row.origin()));
+            new Editor(table.context()).apply(changes::build);
+
+            Map<String, String> properties = exporter.export(table.cut().table(), OptionalLong.of(oldestHeld))
+                    .join()
+                    .properties();
+            assertThat(properties.containsKey("split-lookback")).isEqualTo(first == 30);
+        }
+    }
+
     private static TestTable movingIntoRows(String name) {
         TestTable table = CATALOG.create(name, "a int");
         Table first = table.cut().table();

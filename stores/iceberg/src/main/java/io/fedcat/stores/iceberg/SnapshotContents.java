@@ -88,7 +88,7 @@ record SnapshotContents(
      * @param io through which to write the files that nobody has written yet
      */
     SnapshotContents extendedTo(Table later, Stores stores, SupportsPrefixOperations io) {
-        return withNoNewDeaths(later, stores, io).withDeathsSince(table, stores);
+        return withNoNewDeaths(later, stores, io).withDeathsSince(this, stores);
     }
 
     /** The first half of {@link #extendedTo}. No caller may be shown the result before {@link #withDeathsSince} has agreed with it. */
@@ -122,10 +122,23 @@ record SnapshotContents(
     }
 
     /** The second half. A mask is made from the stored file, so all that were written must be durable. */
-    SnapshotContents withDeathsSince(Table earlier, Stores stores) {
-        Masks found = earlier.edits().dead().equals(table.edits().dead())
+    SnapshotContents withDeathsSince(SnapshotContents earlier, Stores stores) {
+        Masks found = earlier.table.edits().dead().equals(table.edits().dead())
                 ? masks.forCover(stores, table, cover)
                 : Masks.of(stores, table, base, cover);
-        return new SnapshotContents(table, base, cover, written, found, misread);
+        // Only those of new files are judged. An earlier one may stand for other files' too.
+        int known = earlier.misread.size();
+        Map<String, RoaringBitmap> dead = known == misread.size() ? Map.of() : found.all();
+        Stream<Misread> live = misread.stream().skip(known).filter(each -> {
+            RoaringBitmap mask = dead.get(each.found().file());
+            return mask == null || !mask.contains(each.rows());
+        });
+        return new SnapshotContents(
+                table,
+                base,
+                cover,
+                written,
+                found,
+                Stream.concat(earlier.misread.stream(), live).toList());
     }
 }

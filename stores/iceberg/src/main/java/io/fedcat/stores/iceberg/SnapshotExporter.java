@@ -204,7 +204,7 @@ public final class SnapshotExporter {
                 .durable(guess.written().stream().map(piece -> piece.file().path()));
         Written ahead = writesAhead ? write(guess) : null;
         Futures.await(dataFiles);
-        SnapshotContents found = guess.withDeathsSince(from.table(), stores);
+        SnapshotContents found = guess.withDeathsSince(from, stores);
         if (ahead != null && found.masks().equals(guess.masks())) {
             last = ahead;
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.iceberg.parquet.Draft;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
@@ -25,6 +26,7 @@ import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,22 @@ class FilesForStockEnginesTest {
                 .hasSize(refusals);
         assertThat(MisreadValues.isRuledOutBy("t1-a.plain.crc32c-9-00000000.parquet", clock))
                 .isFalse();
+    }
+
+    @Test
+    void theNullsThatPadAnUnreadableColumnAreNoNullLists() {
+        var columns = Fixture.of(SourceKind.FILES, dir.toString())
+                .add(3, "legs", "list<struct<x: int>>")
+                .all();
+        List<FileField> fields = FileField.of(columns);
+        try (Draft draft =
+                new Draft(new LocalFileIO(), fields, dir.resolve("a.parquet").toString(), Set.of(3))) {
+            draft.addAll(BatchReader.of(
+                    columns, RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "Tema", null)))));
+
+            assertThat(MisreadValues.in(new LocalFileIO(), draft.save().location(), fields.subList(2, 3)))
+                    .isEmpty();
+        }
     }
 
     private List<FileField> fields() {

@@ -104,7 +104,8 @@ public final class Draft implements AutoCloseable {
         }
         Batch whole = batch.columns().size() < fields.size() ? batch.withOriginColumns() : batch;
         for (int column = 0; column < fields.size(); column++) {
-            if (MisreadRows.hasNullList(whole.column(column), 0, whole.size())) {
+            if (!unreadable.contains(fields.get(column).id())
+                    && MisreadRows.hasNullList(whole.column(column), 0, whole.size())) {
                 withMisreadValues.add(fields.get(column));
             }
         }
