@@ -13,6 +13,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.load.Load;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,11 +22,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -351,6 +356,36 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     /** @param last the value of n in its last row */
+    @Test
+    void aRefusedInputLeavesTheNoteOfAPausedIngestAloneAndAnEarlierReleaseCanReadIt() throws IOException {
+        create("id long", "").text();
+        Path other = write("other.csv", "id\n-1\n-2\n0\n");
+        List<String> notes = new ArrayList<>();
+        Iterator<List<Map<String, ?>>> pipe = Stream.of(0, 100, 200)
+                .<List<Map<String, ?>>>map(first -> {
+                    if (first == 200) {
+                        client.progress(TableName.parse(table)).join().notes().forEach(note -> notes.add(note.note()));
+                        assertThat(run("ingest --claim-ttl 1s", table, other).err())
+                                .contains("may repeat");
+                    }
+                    return IntStream.range(first, first + 100)
+                            .<Map<String, ?>>mapToObj(id -> Map.of("id", (long) id))
+                            .toList();
+                })
+                .iterator();
+        try (Stores stores = new Stores()) {
+            new ResumableIngest(context(stores), "log", ResumableIngest.Options.NONE)
+                    .run(pipe, 0, done -> {}, () -> true);
+        }
+
+        assertThat(sql(COUNTS)).containsExactly("300,300");
+        assertThat(notes)
+                .singleElement()
+                .asString()
+                .doesNotContain("\"traces\":")
+                .contains("\"doubt\":", "Upgrade this client");
+    }
+
     private Path large(String name, int first, int last, String codec) throws SQLException {
         return export(
                 name,

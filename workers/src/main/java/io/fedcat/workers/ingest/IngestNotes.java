@@ -96,8 +96,8 @@ public final class IngestNotes {
         if (note.beginning().restoredAt() != list.restoredAt()) {
             return Optional.of(Refusals.RESTORED);
         }
-        if (note.doubt() != null || note.wroteNothing()) {
-            return Optional.ofNullable(note.doubt());
+        if (note.whyInDoubt() != null || note.wroteNothing()) {
+            return Optional.ofNullable(note.whyInDoubt());
         }
         return note.target().changeIn(table, table.source(source), context.stores());
     }

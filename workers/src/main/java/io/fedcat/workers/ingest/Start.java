@@ -127,7 +127,8 @@ final class Start {
             IngestNotes now = IngestNotes.read(context);
             List<Overlaps.Earlier> still = new ArrayList<>();
             for (HeldNote left : abandoned(now, held.says().beginning()::equals)) {
-                HeldNote settled = takeOver(left, now);
+                // A run whose input only pauses has no batch to settle, and must keep its note.
+                HeldNote settled = left.says().unsettled() == null ? requireReliable(left, now) : takeOver(left, now);
                 if (new Noted(settled).sharesARowWith(rows)) {
                     throw Refusals.overlaps(settled.says(), rows.batch(), input.batch());
                 }
