@@ -58,6 +58,7 @@
 | [Types are a sealed tree, and columns are scalar](decisions/type-tree.md) | 2027-01-08 | in use |  |
 | [What a cold cut costs](decisions/what-a-cold-cut-costs.md) | 2027-01-08 | in use |  |
 | [Why a million writers stalled](decisions/a-million-writers.md) | 2027-01-08 | in use |  |
+| [A slow leader hands over](decisions/a-slow-leader-hands-over.md) | 2027-01-09 | in use |  |
 | [Origins name their author, and a name belongs to one log](decisions/authors-and-names.md) | 2027-01-09 | decided |  |
 
 ## Decisions: changing rows
@@ -258,8 +259,13 @@
 | [The promise check at 43dee6c6](runs/promise-check-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The promise check at ea55b16f and c1699c64](runs/the-promise-check-at-ea55b16f.md) | 2027-01-08 | past |  |
 | [The promise check at f3bad13e, with attached tables and old backups](runs/the-promise-check-at-f3bad13e.md) | 2027-01-08 | past |  |
+| [A test of the fixes to recovery at d0935aed](runs/a-test-of-the-fixes-to-recovery-at-d0935aed.md) | 2027-01-09 | past |  |
+| [A test of the front's refusals and of verify at 8519fd01](runs/a-test-of-the-fronts-refusals-and-verify-at-8519fd01.md) | 2027-01-09 | past |  |
 | [Are the changed tests as strict as at 30b91500?](runs/changed-tests-since-30b91500.md) | 2027-01-09 | past |  |
+| [Are the changed tests as strict as at b23ec63d?](runs/changed-tests-since-b23ec63d.md) | 2027-01-09 | past |  |
 | [Generated histories of an attached table](runs/generated-histories-of-an-attached-table.md) | 2027-01-09 | past |  |
+| [Keyed tables, decoding and trimming, at b7f3da4d](runs/keyed-tables-and-trimming-at-b7f3da4d.md) | 2027-01-09 | past |  |
+| [Loads, ingests, statements and the SQL server at 96207ec5](runs/loads-ingests-and-statements-at-96207ec5.md) | 2027-01-09 | past |  |
 | [Testing the clients and connectors at 30b91500](runs/testing-the-clients-and-connectors-at-30b91500.md) | 2027-01-09 | done |  |
 | [Testing the fixes to recovery at cc470ae1](runs/testing-the-fixes-to-recovery-at-cc470ae1.md) | 2027-01-09 | past |  |
 | [Testing the fixes to statements, inputs and the cache](runs/testing-the-fixes-to-statements-and-inputs.md) | 2027-01-09 | past |  |
@@ -269,6 +275,7 @@
 | [The operator's tools at b23ec63d](runs/the-operators-tools-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
+| [The promises, after signed caches and hand-overs](runs/the-promises-after-signed-caches-and-hand-overs.md) | 2027-01-09 | past |  |
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
 
@@ -358,11 +365,16 @@
 | [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
 | [A bug in one request could stop every voter](bugs/catalog/a-bug-in-one-request-could-stop-every-voter.md) | 2027-01-09 | open | K29 |
 | [A busy namespace costs another its long pin](bugs/catalog/a-busy-namespace-costs-another-its-long-pin.md) | 2027-01-09 | open | suspects/22, K50 |
+| [A client's own writes cost it its claim](bugs/catalog/a-clients-own-writes-cost-it-its-claim.md) | 2027-01-09 | open | K31, suspects/61 |
 | [A dropped table's stores were forgotten](bugs/catalog/a-dropped-tables-stores-were-forgotten.md) | 2027-01-09 | fixed | suspects/24, K41 |
 | [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | open | suspects/25, K22 |
+| [A leader with a slow processor kept the lead](bugs/catalog/a-leader-with-a-slow-processor-kept-the-lead.md) | 2027-01-09 | fixed | K37 |
+| [A leader's regular pauses bring elections](bugs/catalog/a-leaders-regular-pauses-bring-elections.md) | 2027-01-09 | open | K30, nodes/60 |
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
+| [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
+| [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
 | [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | fixed | rows/40 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
@@ -455,18 +467,23 @@
 | [A busy front listed deleted files](bugs/queries/a-busy-front-listed-deleted-files.md) | 2027-01-09 | fixed | E15 |
 | [A dead row's inner field got Trino refused](bugs/queries/a-dead-rows-inner-field-refused-trino.md) | 2027-01-09 | fixed | engines/72 |
 | [A dead row's value refused Trino](bugs/queries/a-dead-row-refused-trino.md) | 2027-01-09 | fixed | engines/08 |
+| [A file's own alias loses JSON's escapes](bugs/queries/a-files-own-alias-loses-json-escapes.md) | 2027-01-09 | fixed | statements/60 |
 | [A filter on a local Parquet file gave nulls](bugs/queries/a-filter-on-a-local-parquet-file-gave-nulls.md) | 2027-01-09 | fixed | statements/12 |
 | [A frozen runner kept its queries](bugs/queries/a-frozen-runner-kept-its-queries.md) | 2027-01-09 | fixed | faults/02 |
 | [A join in Trino showed two versions of a row](bugs/queries/a-trino-join-showed-two-versions-of-a-row.md) | 2027-01-09 | fixed | engines/01 |
+| [A misfit in a list of structs fails the whole table in the front](bugs/queries/a-misfit-list-fails-the-whole-table.md) | 2027-01-09 | fixed | engines/80 |
 | [A misread value inside an attached struct refused no engine](bugs/queries/an-attached-inner-value-refused-no-engine.md) | 2027-01-09 | fixed | engines/07 |
 | [A prepared INSERT filled other columns](bugs/queries/a-prepared-insert-filled-other-columns.md) | 2027-01-09 | fixed | statements/05 |
 | [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
 | [A purge deleted copies that a snapshot needed](bugs/queries/a-purge-deleted-copies-that-a-snapshot-needed.md) | 2027-01-09 | fixed | engines/63 |
+| [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
 | [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
+| [A runner lacked the variable of a password](bugs/queries/a-runner-lacked-the-variable-of-a-password.md) | 2027-01-09 | fixed |  |
 | [A runner that froze as it started failed every query](bugs/queries/a-runner-that-froze-as-it-started-failed-every-query.md) | 2027-01-09 | fixed | statements/55 |
 | [A second change of schema gets the first one's copies](bugs/queries/a-second-change-of-schema-got-the-first-ones-copies.md) | 2027-01-09 | fixed | engines/56 |
+| [A signed patch was masked by the wrong rows](bugs/queries/a-signed-patch-was-masked-by-the-wrong-rows.md) | 2027-01-09 | fixed |  |
 | [A star of the changed table was refused](bugs/queries/a-star-of-the-changed-table-was-refused.md) | 2027-01-09 | fixed | statements/78 |
 | [A statement gave up behind a slow one](bugs/queries/a-statement-gave-up-behind-a-slow-one.md) | 2027-01-09 | fixed | statements/13 |
 | [A statement read a whole corrected row store](bugs/queries/a-statement-read-a-whole-corrected-row-store.md) | 2027-01-09 | fixed |  |
@@ -479,6 +496,7 @@
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
 | [An absent column gets another field's statistics in the front](bugs/queries/an-absent-column-got-another-fields-statistics.md) | 2027-01-09 | fixed | engines/55 |
 | [An attached timestamp of infinity becomes null](bugs/queries/an-attached-timestamp-of-infinity-became-null.md) | 2027-01-09 | fixed | engines/58 |
+| [An explicit cast in a macro is refused](bugs/queries/an-explicit-cast-in-a-macro-is-refused.md) | 2027-01-09 | fixed | statements/61 |
 | [Changes of schema starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | fixed | outside/07, rows/43 |
 | [Flink cut an attached inner time](bugs/queries/flink-cut-an-attached-inner-time.md) | 2027-01-09 | fixed | engines/51 |
 | [Flink found another row for a time](bugs/queries/flink-found-another-row-for-a-time.md) | 2027-01-09 | open | engines/52 |
@@ -493,6 +511,7 @@
 | [Pages of a file overlapped](bugs/queries/pages-of-a-file-overlapped.md) | 2027-01-09 | fixed | statements/04 |
 | [Prepared statements took every slot](bugs/queries/prepared-statements-took-every-slot.md) | 2027-01-09 | fixed | K39 |
 | [PyIceberg and Polars misread files from before a change of schema](bugs/queries/python-readers-misread-earlier-files.md) | 2027-01-09 | open | K12, engines/11, engines/04, engines/06, K43, engines/03 |
+| [PyIceberg is refused a busy table for a dead row's null list](bugs/queries/a-busy-table-is-refused-for-a-dead-null-list.md) | 2027-01-09 | fixed | engines/82 |
 | [PyIceberg lost -0.0 under IN](bugs/queries/pyiceberg-lost-negative-zero.md) | 2027-01-09 | fixed | engines/10 |
 | [PyIceberg misread a large store's old files](bugs/queries/pyiceberg-misread-a-large-stores-old-files.md) | 2027-01-09 | fixed | engines/70 |
 | [PyIceberg read a null list or map of structs as empty](bugs/queries/pyiceberg-read-a-null-list-as-empty.md) | 2027-01-09 | fixed | K13, engines/02 |
@@ -509,6 +528,7 @@
 | [The word "from" split a batch](bugs/queries/the-word-from-split-a-batch.md) | 2027-01-09 | fixed | statements/09 |
 | [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | fixed | engines/59 |
 | [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
+| [Verify fails a log that returns past its discarded records](bugs/queries/verify-fails-a-log-that-returns-past-its-discard.md) | 2027-01-09 | open | engines/81 |
 | [Verify reported a gap in a log that returned](bugs/queries/verify-reported-a-gap-in-a-log-that-returned.md) | 2027-01-09 | fixed | core/30 |
 | [`changes --parquet` wrote every struct as nulls](bugs/queries/changes-wrote-structs-as-nulls.md) | 2027-01-09 | fixed | newcomer/07 |
 | [`changes` did not notice a salvage](bugs/queries/changes-missed-a-salvage.md) | 2027-01-09 | fixed | K10 |
@@ -612,6 +632,7 @@
 | [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | fixed | recovery/85 |
 | [A collector keeps what a salvage has discarded](bugs/recovery/a-collector-keeps-what-a-salvage-has-discarded.md) | 2027-01-09 | fixed | recovery/87 |
 | [A damaged file of graves stopped a table despite its twin](bugs/recovery/a-damaged-file-of-graves-stopped-a-table-despite-its-twin.md) | 2027-01-09 | fixed | keyed/37 |
+| [A detached log is compared under the wrong keys](bugs/recovery/a-detached-log-is-compared-under-the-wrong-keys.md) | 2027-01-09 | fixed | recovery/72 |
 | [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
@@ -622,9 +643,11 @@
 | [A keyed table dropped the export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | fixed | recovery/61 |
 | [A later table with relative locations is in no export](bugs/recovery/a-later-table-with-relative-locations-is-in-no-export.md) | 2027-01-09 | fixed | recovery/98 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
+| [A purge ends while the former metadata is needed](bugs/recovery/a-purge-ends-while-the-former-metadata-is-needed.md) | 2027-01-09 | fixed | recovery/73 |
 | [A purge passed a kept file that had the row](bugs/recovery/a-purge-passed-a-kept-file.md) | 2027-01-09 | fixed | recovery/44 |
 | [A purge passed rows that a restore kept](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | fixed | recovery/65 |
 | [A purge passes a lost table's kept files](bugs/recovery/a-purge-passes-a-lost-tables-kept-files.md) | 2027-01-09 | fixed | recovery/95 |
+| [A relocated log is kept for a corrected row](bugs/recovery/a-relocated-log-is-kept-for-a-corrected-row.md) | 2027-01-09 | fixed | recovery/71 |
 | [A relocation leaves a lost table's rows behind](bugs/recovery/a-relocation-leaves-a-lost-tables-rows-behind.md) | 2027-01-09 | fixed | recovery/97 |
 | [A relocation left a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | fixed | leads/65 |
 | [A relocation left a log's unpublished records behind](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | fixed | recovery/62 |
@@ -635,20 +658,24 @@
 | [A repeated relocation put confirmed deletions in doubt](bugs/recovery/a-repeated-relocation-put-deletions-in-doubt.md) | 2027-01-09 | fixed | recovery/46 |
 | [A restored copy shut out an idle catalog](bugs/recovery/a-restored-copy-shut-out-an-idle-catalog.md) | 2027-01-09 | fixed | recovery/35, K42 |
 | [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | fixed | leads/60 |
+| [A salvage passes over rows cached before a widening](bugs/recovery/a-salvage-passes-over-rows-cached-before-a-widening.md) | 2027-01-09 | fixed | recovery/75 |
 | [A salvage stopped the loads of a table without a log](bugs/recovery/a-salvage-stops-the-loads-of-a-table-without-a-log.md) | 2027-01-09 | fixed | recovery/94 |
 | [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
+| [A second change of schema makes sound copies seem altered](bugs/recovery/a-second-change-of-schema-makes-sound-copies-seem-altered.md) | 2027-01-09 | fixed | recovery/70 |
 | [A second restore exports discarded rows again](bugs/recovery/a-second-restore-exports-discarded-rows-again.md) | 2027-01-09 | fixed | recovery/96 |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
 | [A table that a restore lost held its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | fixed | leads/64 |
 | [After a salvage, a repeated load added nothing](bugs/recovery/a-load-after-a-salvage-was-skipped.md) | 2027-01-09 | fixed | recovery/22 |
 | [After a salvage, the export offered records that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | fixed | recovery/66 |
 | [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | fixed | recovery/40 |
+| [An earlier collector leaves a dropped reader listed](bugs/recovery/an-earlier-collector-leaves-a-dropped-reader-listed.md) | 2027-01-09 | open | recovery/74 |
 | [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | fixed | core/60 |
 | [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | fixed | core/61 |
 | [An emptied voter backed up into an empty mount point](bugs/recovery/an-emptied-voter-backed-up-into-an-empty-mount-point.md) | 2027-01-09 | fixed |  |
 | [An export called a row missing that a record had deleted](bugs/recovery/an-export-revived-a-row-that-a-record-had-deleted.md) | 2027-01-09 | fixed | keyed/12 |
 | [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | fixed | leads/61 |
 | [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | fixed | leads/67 |
+| [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
 | [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | open | recovery/25, recovery/33 |
@@ -658,6 +685,7 @@
 | [One lost dead file lost the table](bugs/recovery/one-lost-dead-file-lost-the-table.md) | 2027-01-09 | fixed | recovery/32, K2 |
 | [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
 | [The export called a new log's live row deleted](bugs/recovery/the-export-called-a-new-logs-row-deleted.md) | 2027-01-09 | fixed | recovery/49 |
+| [The export called a replayed key deleted](bugs/recovery/the-export-called-a-replayed-key-deleted.md) | 2027-01-09 | fixed |  |
 | [The export called an updated row deleted](bugs/recovery/the-export-called-an-updated-row-deleted.md) | 2027-01-09 | fixed | recovery/30 |
 | [The export could not tell which edits had been saved](bugs/recovery/the-export-could-not-tell-which-edits-were-saved.md) | 2027-01-09 | fixed | recovery/12, recovery/13, recovery/14, recovery/15, recovery/29, leads/08 |
 | [The export doubled a record that waited for a widening](bugs/recovery/export-doubles-a-record-that-needs-a-widening.md) | 2027-01-09 | fixed | recovery/63 |
@@ -725,7 +753,7 @@
 | [A tenant's pipe blocks a thread](bugs/security/a-tenants-pipe-blocks-a-thread.md) | 2027-01-09 | open | suspects/26, K25 |
 | [A writer of the cache forged a query's answer](bugs/security/a-writer-of-the-cache-forged-a-querys-answer.md) | 2027-01-09 | fixed | core/70 |
 | [A writer of the cache forges a stock engine's answer](bugs/security/a-writer-of-the-cache-forges-a-stock-engines-answer.md) | 2027-01-09 | open | engines/74, K24 |
-| [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | open | K26 |
+| [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | open | K26, suspects/60 |
 
 ## Bugs: stores
 
@@ -786,7 +814,7 @@
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
 | [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
 | [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | open | K15, outside/19 |
-| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16 |
+| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70 |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
@@ -813,6 +841,7 @@
 | [An optional Protobuf field read as its declared default](bugs/stores/an-unsent-protobuf-field-read-as-its-default.md) | 2027-01-09 | fixed | outside/54 |
 | [An upgrade turned an inner field into a retired one](bugs/stores/an-upgrade-turned-an-inner-field-into-a-retired-one.md) | 2027-01-09 | fixed | outside/62 |
 | [Another inner field took a dropped one's place](bugs/stores/another-inner-field-took-a-dropped-ones-place.md) | 2027-01-09 | fixed | outside/61 |
+| [Cached files whose key had gone were never replaced](bugs/stores/files-whose-key-had-gone-were-never-replaced.md) | 2027-01-09 | fixed |  |
 | [Equality deletes by a dropped column were refused](bugs/stores/equality-deletes-by-a-dropped-column-were-refused.md) | 2027-01-09 | fixed | outside/16 |
 | [Garbage stopped a partition before a registry without GUIDs](bugs/stores/garbage-stopped-a-partition-before-a-registry-without-guids.md) | 2027-01-09 | fixed | outside/63 |
 | [Inner fields of an attached table went by name](bugs/stores/inner-fields-of-attached-tables-went-by-name.md) | 2027-01-09 | fixed | outside/02, outside/03, outside/08, outside/09, outside/10, outside/55 |
@@ -896,11 +925,14 @@
 | [A cached file lacked live rows](bugs/workers/a-cached-file-lacked-live-rows.md) | 2027-01-09 | fixed | rows/13, rows/04, rows/03, K11 |
 | [A catalog that went back deleted a confirmed load](bugs/workers/edits-left-no-evidence-in-their-store.md) | 2027-01-09 | fixed | recovery/01, recovery/02 |
 | [A change of key across two rounds lost a long array](bugs/workers/a-change-of-key-across-two-rounds-lost-a-long-array.md) | 2027-01-09 | fixed |  |
+| [A change of key stores the placeholder](bugs/workers/a-change-of-key-stored-the-placeholder.md) | 2027-01-09 | fixed | keyed/61 |
 | [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
 | [A collector freed deleted rows before it had noted its search](bugs/workers/a-collector-freed-deleted-rows-before-its-proof-was-saved.md) | 2027-01-09 | fixed | faults/05 |
 | [A collector freed the right copy of altered rows](bugs/workers/a-collector-freed-the-right-copy-of-altered-rows.md) | 2027-01-09 | fixed | recovery/37 |
 | [A collector with a list of locations trimmed the records of a table that the list left out](bugs/workers/a-collector-passed-over-a-real-reader-of-its-log.md) | 2027-01-09 | fixed | K1 |
+| [A column's default keeps a deleted row](bugs/workers/a-column-default-kept-a-deleted-row.md) | 2027-01-09 | fixed | keyed/63 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
+| [A damaged record stops every lane of a keyed table](bugs/workers/a-damaged-record-stopped-every-lane-of-a-keyed-table.md) | 2027-01-09 | fixed | keyed/64 |
 | [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | fixed | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
 | [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
@@ -914,6 +946,7 @@
 | [A load mistook a directory's values](bugs/workers/a-load-mistook-a-directorys-values.md) | 2027-01-09 | fixed | inputs/06, inputs/07 |
 | [A load skipped another file of equal bytes](bugs/workers/a-load-skipped-another-file-of-equal-bytes.md) | 2027-01-09 | fixed | inputs/77, K23 |
 | [A load under a name was forgotten](bugs/workers/a-load-under-a-name-was-forgotten.md) | 2027-01-09 | fixed | inputs/20, inputs/25 |
+| [A log is trimmed under a table that came back](bugs/workers/a-log-was-trimmed-under-a-table-that-came-back.md) | 2027-01-09 | fixed | keyed/62 |
 | [A log that was attached again after a gap was kept](bugs/workers/a-log-that-was-resumed-after-a-gap-was-kept.md) | 2027-01-09 | fixed | stores/72 |
 | [A long array in a plain string column turned null](bugs/workers/a-long-array-in-a-string-turned-null.md) | 2027-01-09 | fixed |  |
 | [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
@@ -921,17 +954,20 @@
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
+| [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | open | K34, nodes/61 |
 | [A purge left erased values in the bounds of manifests, indexes and heads](bugs/workers/a-purge-left-values-in-bounds.md) | 2027-01-09 | fixed | rows/06, rows/07 |
 | [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
 | [A purge offered no way to erase the order of remembered deletes](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | fixed | leads/11, leads/85 |
 | [A purge succeeded while a row store or a former location still had the row](bugs/workers/a-purge-took-unsearched-places-for-empty.md) | 2027-01-09 | fixed | rows/08, rows/17, leads/13 |
 | [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | fixed | keyed/52 |
+| [A renamed file from an archive is doubled](bugs/workers/a-renamed-file-from-an-archive-is-doubled.md) | 2027-01-09 | fixed | inputs/60 |
 | [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
+| [A skipped copy makes the table forget the original](bugs/workers/a-skipped-copy-makes-the-table-forget-the-original.md) | 2027-01-09 | fixed | inputs/61 |
 | [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | fixed | rows/42 |
 | [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | fixed | rows/49 |
 | [A snapshot mended no row that was completed before the upgrade](bugs/workers/a-snapshot-mended-no-row-that-was-completed-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/39 |
@@ -944,6 +980,7 @@
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
+| [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
 | [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
 | [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
 | [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
@@ -958,8 +995,10 @@
 | [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
 | [Dropped columns starved a statement](bugs/workers/dropped-columns-starved-a-statement.md) | 2027-01-09 | fixed | rows/97 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
+| [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
+| [One equal row ends another job's live ingest](bugs/workers/one-equal-row-ends-another-jobs-live-ingest.md) | 2027-01-09 | fixed | inputs/63 |
 | [One hung read stopped every later reader](bugs/workers/one-hung-read-stopped-every-later-reader.md) | 2027-01-09 | fixed | rows/15 |
 | [One slow count kept the health wrong](bugs/workers/one-slow-count-kept-the-health-wrong.md) | 2027-01-09 | fixed | newcomer/06 |
 | [Parquet values were changed to fit](bugs/workers/parquet-values-were-changed-to-fit.md) | 2027-01-09 | fixed | inputs/17 |
@@ -969,5 +1008,6 @@
 | [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
 | [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |
 | [The health omitted bad records that had been published](bugs/workers/the-health-omitted-published-bad-records.md) | 2027-01-09 | fixed | rows/19, K45 |
+| [The last release cannot key a table again](bugs/workers/the-last-release-could-not-key-a-table-again.md) | 2027-01-09 | fixed | keyed/65 |
 | [With the guide's connector settings alone, long arrays stopped a lane](bugs/workers/the-guides-connector-left-long-arrays-out.md) | 2027-01-09 | fixed | keyed/05 |
 | [`changes` printed a replayed row again](bugs/workers/changes-repeated-a-replayed-row.md) | 2027-01-09 | fixed | leads/03, K9 |
