@@ -13,8 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -66,7 +66,7 @@ final class FollowedExport {
             world.operate("ingest @ " + dir.resolve("missing")).require("ingesting the export");
         }
         Map<Long, Map<String, Object>> rebuilt = rows();
-        SortedSet<Long> ids = new TreeSet<>(confirmed.keySet());
+        NavigableSet<Long> ids = new TreeSet<>(confirmed.keySet());
         rebuilt.keySet().stream().filter(id -> !mayAppear.test(id)).forEach(ids::add);
         ids.stream()
                 .filter(id -> !Objects.equals(confirmed.get(id), rebuilt.get(id)))
@@ -95,7 +95,7 @@ final class FollowedExport {
         }
     }
 
-    private SortedSet<Long> idsIn(String verdict) {
+    private NavigableSet<Long> idsIn(String verdict) {
         return LaterRows.read(dir.resolve(verdict)).stream()
                 .map(LaterRows::idOf)
                 .collect(Collectors.toCollection(TreeSet::new));
