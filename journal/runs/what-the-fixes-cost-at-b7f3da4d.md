@@ -30,3 +30,13 @@ Signed corrections ended [the statements of half a minute](what-the-fixes-cost-a
 **Unexplained.** In one run no hand-off of the log fell within the 20 s, as in two runs at c75de4a7. Hand-offs are 30 s apart, so that can be chance, but it has not happened in six runs of 30b91500.
 
 An earlier try at af069b03 lost its figures to a wrong filter of the output.
+
+## The catalog alone, at 589b3f6b
+
+`bin/fedcat bench workloads/tidewater.json --warmup 8 --duration 10` ran in the same way. No cut failed or was wrong, and there was no election.
+
+| p99, ms | 30b91500 | 589b3f6b |
+|---|---|---|
+| A cut at 50,000 a second | 3.39, 2.26, 2.13 | 3.68, 2.19, 1.94 |
+| A commit | 15.6, 11.8, 10.4 | 14.7, 11.5, 10.2 |
+| The lag of publishes | 15.9, 9.6, 9.0 | 9.9, 9.4, 9.1 |
