@@ -1,6 +1,8 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.FormatLevel;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
@@ -315,7 +317,16 @@ final class Start {
                 null,
                 null,
                 level.has(FormatLevel.LEVEL_15) ? RowTraces.NONE : null);
-        return new HeldNote(note.begin(says, startedAtNanos), says);
+        try {
+            return new HeldNote(note.begin(says, startedAtNanos), says);
+        } catch (CatalogException e) {
+            // A node refuses a long note unread, so its own message names no table.
+            throw e.code() == ErrorCode.FORBIDDEN
+                    ? ErrorCode.FORBIDDEN.exception(
+                            "an ingest needs write on %s: %s",
+                            table.name(), e.problem().message())
+                    : e;
+        }
     }
 
     private void makeRoom() {
