@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ColumnType.Kind;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LogField.Format;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
@@ -21,6 +22,7 @@ public final class JsonShapes {
             .build();
 
     private static final int DIGITS_OF_A_DOUBLE = 17;
+    private static final int BITS_OF_A_DOUBLE = 53;
     private static final List<Kind> IN_TEXT = List.of(Kind.DATE, Kind.TIMESTAMPTZ, Kind.TIMESTAMP, Kind.UUID);
 
     private static final Pattern NAME_OF_A_TIME = Pattern.compile(
@@ -83,22 +85,24 @@ public final class JsonShapes {
         if (!number.canConvertToLong()) {
             return Shape.Vague.MIXED;
         }
+        ScalarType whole = ColumnType.of(Kind.LONG);
+        boolean outgrowsADouble = number.bigIntegerValue().bitLength() > BITS_OF_A_DOUBLE;
         long seconds = number.longValue();
         for (Format epoch : EPOCHS) {
             if (seconds >= SECOND_OF_2000
                     && seconds < SECOND_OF_2100
                     && NAME_OF_A_TIME.matcher(name).matches()) {
-                return new Shape.Scalar(ColumnType.of(Kind.TIMESTAMPTZ), epoch, ColumnType.of(Kind.LONG));
+                return new Shape.Scalar(ColumnType.of(Kind.TIMESTAMPTZ), epoch, whole, outgrowsADouble);
             }
             seconds /= 1000;
         }
-        return Shape.of(Kind.LONG);
+        return new Shape.Scalar(whole, Format.PLAIN, whole, outgrowsADouble);
     }
 
     private static Shape text(String text) {
         return IN_TEXT.stream()
                 .filter(kind -> text.contains("-") && fits(text, kind))
-                .map(kind -> new Shape.Scalar(ColumnType.of(kind), Format.PLAIN, Shape.TEXT.type()))
+                .map(kind -> new Shape.Scalar(ColumnType.of(kind), Format.PLAIN, Shape.TEXT.type(), false))
                 .findFirst()
                 .orElse(Shape.TEXT);
     }

@@ -22,8 +22,11 @@ public sealed interface Shape {
         MIXED
     }
 
-    /** @param written the type that takes the value as it stands, if {@code type} is only a guess at what it means */
-    record Scalar(ScalarType type, Format format, ScalarType written) implements Shape {}
+    /**
+     * @param written the type that takes the value as it stands, if {@code type} is only a guess at what it means
+     * @param outgrowsADouble whether it has, or its schema allows, whole numbers that a double would round
+     */
+    record Scalar(ScalarType type, Format format, ScalarType written, boolean outgrowsADouble) implements Shape {}
 
     /** @param declared whether a schema names them, so that they cannot be a map's keys */
     record Fields(Map<String, Shape> byName, boolean declared) implements Shape {
@@ -41,7 +44,7 @@ public sealed interface Shape {
     }
 
     static Scalar of(ScalarType type) {
-        return new Scalar(type, Format.PLAIN, type);
+        return new Scalar(type, Format.PLAIN, type, type.kind() == Kind.LONG);
     }
 
     /** The narrowest shape that takes the values of both. */
@@ -53,7 +56,7 @@ public sealed interface Shape {
             return one;
         }
         if (one instanceof Scalar first && other instanceof Scalar second) {
-            return wider(first.written(), second.written());
+            return wider(first.written(), second.written(), first.outgrowsADouble() || second.outgrowsADouble());
         }
         if (one instanceof Elements first && other instanceof Elements second) {
             return new Elements(or(first.element(), second.element()));
@@ -83,14 +86,16 @@ public sealed interface Shape {
         return shape instanceof Fields fields && !fields.declared() ? fields.asEntries() : shape;
     }
 
-    private static Shape wider(ScalarType one, ScalarType other) {
+    private static Shape wider(ScalarType one, ScalarType other, boolean outgrowsADouble) {
         if (one.equals(other) || other.widensTo(one)) {
-            return of(one);
+            return new Scalar(one, Format.PLAIN, one, outgrowsADouble);
         }
         if (one.widensTo(other)) {
-            return of(other);
+            return new Scalar(other, Format.PLAIN, other, outgrowsADouble);
         }
         List<Kind> numbers = List.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
-        return numbers.contains(one.kind()) && numbers.contains(other.kind()) ? of(Kind.DOUBLE) : Vague.MIXED;
+        return numbers.contains(one.kind()) && numbers.contains(other.kind()) && !outgrowsADouble
+                ? of(Kind.DOUBLE)
+                : Vague.MIXED;
     }
 }

@@ -46,6 +46,9 @@ class TopicSamplerTest {
             {"m": {"ts": 1799300001, "day": "2027-01-04"}}           | m struct<ts: long, day: date>
             {"a": [{"x": 1}, {"y": []}]} ; {"a": []}                 | a list<struct<x: long, y: list<string>>>
             {"a": {"en-GB": 1}} ; {"a": {"de": 2}}                   | a map<string, long>
+            {"a": 1} ; {"a": 9007199254740993} ; {"a": 1.5}          | a string json_text(a)
+            {"ts": 1799300001} ; {"ts": 0} ; {"ts": 1799300001.5}    | ts double
+            {"ts": 1799300001000000001} ; {"ts": 0.5}                | ts string json_text(ts)
             {"a": 1} ; {"a": "one"}                                  | a string json_text(a)
             {"a": {"x": [1, "one"], "y": {}}}                        | a struct<x: string, y: string>
             {"a": 123456789012345678901, "b": 0.1234567890123456789} | a string json_text(a), b string json_text(b)
@@ -76,6 +79,9 @@ class TopicSamplerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ["null", "int"]                                                         | {"int": 1}         | v int
             ["int", "long"]                                                         | {"int": 1}         | v long
+            ["int", "float"]                                                        | {"int": 1}         | v double
+            ["int", "long", "double"]                                               | {"long": 1}        | v string json_text(v)
+            ["float", "long"]                                                       | {"float": 0.5}     | v string json_text(v)
             ["int", "string"]                                                       | {"int": 1}         | v string json_text(v)
             ["null", "R"]                                                           | {"R": {"v": null}} | v string
             {"type": "long", "logicalType": "timestamp-millis"}                     | 1                  | v timestamptz
