@@ -87,7 +87,24 @@ class UpsertCommandIT extends LoadedTables {
         assertThat(sql("FROM @")).containsExactly("1,5,paid");
     }
 
+    @Test
+    void aChangeFromBeforeADropShowsNoValueInAColumnThatIsAddedAgain() throws IOException {
+        create(COLUMNS, "").text();
+        run("table upsert --debezium --order-by version", table).text();
+        append("{'op':'c','after':{'id':1,'version':1,'status':'dropped'}}");
+        run("schema drop-column " + table + " status").text();
+        append("{'op':'c','after':{'id':2,'version':2,'status':'new'}}");
+        run("schema add-column " + table + " status string").text();
+        run("publisher --once", table).text();
+        assertThat(sql("SELECT coalesce(status, 'none') FROM @ ORDER BY id")).containsExactly("none", "new");
+    }
+
     private void produce(String... records) {
+        append(records);
+        run("publisher --once", table).text();
+    }
+
+    private void append(String... records) {
         Table now = client.cut(TableName.parse(table)).join().table();
         try (Stores stores = new Stores()) {
             stores.join(now, now.source("log"), now.schema().id());
@@ -98,7 +115,6 @@ class UpsertCommandIT extends LoadedTables {
                                     .map(text -> text.replace('\'', '"').getBytes(UTF_8))
                                     .toList());
         }
-        run("publisher --once", table).text();
     }
 
     private void createWithAnUpdateAndADelete() throws IOException {

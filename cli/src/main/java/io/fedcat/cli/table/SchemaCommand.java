@@ -3,6 +3,7 @@ package io.fedcat.cli.table;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Failures;
+import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.Alter;
@@ -14,11 +15,14 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.ingest.EarlierChanges;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -121,8 +125,24 @@ public final class SchemaCommand extends CatalogCommand {
     }
 
     @Command(name = "drop-column", description = "Drop a column. Pinned cuts still show it.")
-    void dropColumn(@Parameters(paramLabel = "TABLE") TableName table, @Parameters(paramLabel = "NAME") String column) {
+    void dropColumn(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "NAME") String column,
+            @Mixin LocationsOption locations) {
         alter(table, new SchemaEdit.Drop(column), "Dropped " + column);
+        try {
+            Table altered = catalog().cut(table).join().table();
+            if (altered.schema().recordFormat() == Upsert.Format.DEBEZIUM) {
+                try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
+                    EarlierChanges.publish(
+                            WorkerContext.of(catalog(), stores, table, user()).withListener(event -> {}), altered);
+                }
+            }
+        } catch (RuntimeException e) {
+            note(
+                    "warning: the drop is saved. Add no column of that name until the earlier changes are published, or it shows their values: "
+                            + Failures.expected(e).orElseThrow(() -> e).getMessage());
+        }
     }
 
     @Command(name = "widen-column", description = "Widen int to long, float to double, or a decimal to more digits.")
