@@ -1,6 +1,6 @@
 # An added column showed a dropped one's values
 
-Date: 2027-01-09. Area: catalog. Status: fixed. Ids: rows/40.
+Date: 2027-01-09. Area: catalog. Status: open. Ids: rows/40, keyed/40.
 
 Found by an independent test of the catalog and its workers, at 30b91500.
 
@@ -16,5 +16,8 @@ The command names the new key. A log that is attached later must be given a mapp
 
 **Cost.** 56 bytes of the table's budget for each such key, up to 32,768. Producers must send the new key, or the column must be remapped.
 
-**Limits.** Of a key that left below level 15, only a catalog with a backup has a trace. Debezium cannot send another key, so there a column keeps its name.
-An unpublished change from before the database's own drop then shows the old value, since the record does not say which column it means.
+**Limits.** Of a key that left below level 15, only a catalog with a backup has a trace. That is keyed/40.
+Once the history has passed, a table that lost `size` has the same state as one that lost `weight`. Its producers still send `size` in the first case, and send it ahead of a new column in the second, as they may. So no rule of the catalog is right for both.
+Old Parquet files may still have the column's name, though not its key. Reading them at each `add-column` was not built.
+
+Debezium cannot send another key, so there a column keeps its name, and [has its own fix](../workers/debeziums-old-values-showed-in-a-column-added-again.md).

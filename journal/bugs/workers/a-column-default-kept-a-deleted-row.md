@@ -13,4 +13,4 @@ Found by an independent test of the fixes to keyed tables and trimming.
 **Test.** `DebeziumRecordsIT.aDefaultInADeleteWithoutASchemaKeepsNoRow`.
 
 **Cost.** If the key was deferrable after all, the table lacks the source's row, and only that bad record says so. The records are the same in both cases.
-A local log has no headers to show a change of key. There the same rule lost a row of shifted deferred keys, so such a delete still keeps the row.
+A local log has no headers to show a change of key. There the same rule lost a row of shifted deferred keys, so such a delete kept the row. [Both were mended later](a-deferred-keys-row-was-taken-for-a-default.md).

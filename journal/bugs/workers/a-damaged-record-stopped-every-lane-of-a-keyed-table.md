@@ -14,4 +14,4 @@ That record is found by doubling and halving, since a frame or a Kafka batch fai
 **Test.** `KeyedTableIT.aDamagedRecordStopsOnlyItsLane`, `ChangeStreamsLongIT.aDamagedBatchHoldsBackOnlyTheKeysThatWaitBehindIt`.
 
 **Cost.** A damaged record's key is unknown, and the search may pass over sound records between two damaged batches. Those hold back nothing, as in b23ec63d.
-If the damage is mended and no order decides, one of them can replace a later record of its key from another lane.
+If the damage is mended and no order decides, one of them could replace a later record of its key from another lane, [until that was mended](a-mended-record-replaced-a-newer-one.md).

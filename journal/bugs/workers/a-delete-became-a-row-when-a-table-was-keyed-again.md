@@ -1,6 +1,6 @@
 # A delete became a row when a table was keyed again
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/24, keyed/80, K7.
+Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/24, keyed/80, K7.
 
 Found by an independent test of keyed tables.
 
@@ -13,3 +13,9 @@ Found by an independent test of keyed tables.
 **Test.** `UpsertCommandIT.keyingATableAppliesTheDeletesThatItsLogHolds`, `ChangeStreamsLongIT.theDeletesOfATableThatWasPlainMeanwhileOutlastTheirRecords`.
 
 **Cost.** Keying a plain table reads its log once more. After `--off`, a publisher decodes each record's key, until `--off --forget-deletes`.
+
+**At level 14** deletes are noted too. [The release of that level](the-last-release-could-not-key-a-table-again.md) refuses a file of an unknown order, but drops one of no order. So there the file's name has `.noted.o`, which that release reads as no order.
+The test is `UpgradedKeyedTableIT.aTableThatIsMadePlainAtLevel14NotesDeletesInFilesThatSeemToHaveNoOrder`.
+
+**What is open.** keyed/80 remains at level 13. The release of that level reads every file of graves as the table's own, in a format without lanes, and must still work after a rollback.
+A table that an earlier release made plain has noted nothing, and a trimmed delete has left no trace but a row with nulls, which a producer could have sent.

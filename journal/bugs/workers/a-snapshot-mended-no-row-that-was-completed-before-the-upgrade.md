@@ -13,3 +13,16 @@ Found by an independent test of the core.
 **Test.** `UpgradedKeyedTableIT.aNewSnapshotReplacesACompletedRowButNoneThatAStatementChanged`.
 
 **Cost.** The first snapshot's row that meets such a row, or a statement's, makes its publisher read the whole log once.
+
+## Once the record is trimmed
+
+A snapshot's row that equals its key's row is not set aside, whoever wrote that. So only rows that the source has changed unseen are listed. The test is `DebeziumRecordsIT.aSnapshotsRowThatEqualsAStatementsIsNoBadRecord`.
+
+For those, no rule can be right. Take two histories below level 14, each of two commits:
+
+1. An insert is published. Then an update to `paid` with a placeholder is, and its edit adds the completed row.
+2. The insert and a whole update to `placed` are published. Then a statement sets `paid`.
+
+Both leave the two records dead, and one row with the same values, order and origin. After a trim and a fold, nothing else is stored. A snapshot now says `placed`.
+In the first history that is a change that the connector missed. In the second it repeats what a confirmed `UPDATE` replaced, which it must not undo. So the row is kept, and the record is listed.
+The same holds for a record that ties with such a row. The source's next change of the row is applied.

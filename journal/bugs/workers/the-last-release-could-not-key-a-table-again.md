@@ -13,3 +13,5 @@ Found by an independent test of the fixes to keyed tables and trimming.
 **Test.** `UpgradedKeyedTableIT.aTableThatIsMadePlainNotesDeletesOnlyFromLevel15On`.
 
 **Cost.** A table that is made plain below level 15 notes no deletes, also after the upgrade. As in b23ec63d, keying it again [misses those that were trimmed](a-delete-became-a-row-when-a-table-was-keyed-again.md).
+
+Since then, level 14 notes deletes under a name that b23ec63d accepts. The test above became `aTableThatIsMadePlainAtLevel14NotesDeletesInFilesThatSeemToHaveNoOrder`.

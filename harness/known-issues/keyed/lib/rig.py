@@ -34,6 +34,12 @@ def until(condition, what, seconds=120):
     raise TimeoutError(what)
 
 
+def envelope(op, lsn, key, status):
+    """A record as Debezium sends it under a full replica identity. Each ten positions are one transaction."""
+    source = {"lsn": lsn, "sequence": json.dumps([str(lsn // 10 * 10), str(lsn)])}
+    return str(key), {"op": op, "before" if op == "d" else "after": {"id": key, "status": status}, "source": source}
+
+
 class Rig:
     def __init__(self):
         self.dir, self.children, self.broker = tempfile.mkdtemp(prefix="fedcat-keyed-"), [], None
@@ -43,6 +49,14 @@ class Rig:
         for name in ("FEDCAT_SQL_URL", "FEDCAT_STORES_FILE"):
             os.environ.pop(name, None)
         self.run("cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", "256m")
+
+    def start_with_release(self, commit):
+        """Replaces the catalog by one of an earlier release, at that release's format level."""
+        self.run("cluster", "down", "--dir", self.dir + "/cluster")
+        shutil.rmtree(self.dir + "/cluster")
+        release = subprocess.check_output(["harness/upgrade/release", commit], text=True).strip() + "/bin/fedcat"
+        up = ["cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", "256m"]
+        subprocess.run([release, *up], env=self.env("512m"), check=True)
 
     def stop(self):
         for child, how in reversed(self.children):
@@ -99,6 +113,11 @@ class Rig:
                 }
             ),
         )
+
+    def create_for_envelopes(self):
+        """A table of id and status, whose topic `orders` takes what envelope() makes."""
+        columns, upsert = {"id": "long", "status": "string", "lsn": "long"}, {"format": "debezium", "order_by": ["lsn"]}
+        return self.create("orders", columns, upsert, location=self.kafka().topic("orders"), mapping={"lsn": "source.lsn"})
 
     def define(self, name, definition):
         self.run("table", "create", "--store-dir", self.dir, "-f", self.write(name + ".yaml", definition))

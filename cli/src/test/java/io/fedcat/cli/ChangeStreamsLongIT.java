@@ -236,19 +236,42 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
             send(producer, new ProducerRecord<>("rotten", 0, now + 2, "1", row.formatted(1, "new")));
             send(producer, new ProducerRecord<>("rotten", 2, now + 3, "2", row.formatted(2, "other")));
         }
+        assertThat(publishedWhileDamaged("rotten")).containsOnlyKeys("2");
+        assertThat(publishedRows("rotten")).containsExactly("1 new", "2 other", "3 sound", "4 last");
+    }
+
+    @Test
+    void aMendedRecordReplacesOnlyOlderOnesOfOtherLanes() throws IOException {
+        createKeyed("mended", 2, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        String row = "{\"id\": %s, \"status\": \"%s\"}";
+        long now = System.currentTimeMillis() - 1000;
+        try (Producer<String, String> producer = producer()) {
+            for (String id : List.of("1", "2", "3", "4")) {
+                send(producer, new ProducerRecord<>("mended", 1, now, id, row.formatted(id, "sound")));
+            }
+            send(producer, new ProducerRecord<>("mended", 0, now - 1, "1", row.formatted(1, "older")));
+            send(producer, new ProducerRecord<>("mended", 0, now + 1, "2", row.formatted(2, "newer")));
+            send(producer, new ProducerRecord<>("mended", 0, now + 1, "3", (String) null));
+        }
+        assertThat(publishedWhileDamaged("mended")).containsOnlyKeys("1", "2");
+        assertThat(publishedRows("mended")).containsExactly("1 sound", "2 newer", "4 sound");
+    }
+
+    /** Damages the batches of partition 1 that have the word "sound", and mends them afterwards. */
+    private static Map<String, String> publishedWhileDamaged(String name) throws IOException {
         try (Stream<Path> files = Files.walk(dir, 3);
                 Stores stores = new Stores()) {
-            Path segment = files.filter(file -> file.endsWith("rotten-1"))
+            Path segment = files.filter(file -> file.endsWith(name + "-1"))
                     .findAny()
                     .orElseThrow()
                     .resolve("0".repeat(20) + ".log");
             String sound = Files.readString(segment, ISO_8859_1);
             Files.writeString(segment, sound.replace("sound", "round"), ISO_8859_1, StandardOpenOption.WRITE);
-            run("publisher --once shop.rotten");
-            assertThat(rowsOf(stores, "shop.rotten")).containsOnlyKeys("2");
+            run("publisher --once shop." + name);
+            Map<String, String> rows = rowsOf(stores, "shop." + name);
             Files.writeString(segment, sound, ISO_8859_1, StandardOpenOption.WRITE);
+            return rows;
         }
-        assertThat(publishedRows("rotten")).containsExactly("1 new", "2 other", "3 sound", "4 last");
     }
 
     @Test

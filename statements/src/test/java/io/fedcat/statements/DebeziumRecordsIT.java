@@ -319,6 +319,49 @@ class DebeziumRecordsIT extends KeyedTables {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDefaultInADeleteKeepsNoStatementsRowInALogWithoutHeaders(boolean oneByOne) {
+        send(envelope("r", 2, 5, "b"));
+        sql("INSERT INTO @ (id, status) VALUES (1, 'own')");
+        sql("UPDATE @ SET status = 'mended'");
+        send(oneByOne, change("c", 10, "'id':1,'status':'paid'"), change("d", 11, "'id':1,'status':'new'"));
+        assertThat(rows()).containsExactly("2:mended");
+    }
+
+    @Test
+    void aDeferredKeyKeepsItsNewRowIfTheTablesCopyOfTheOldOneDiffers() {
+        send(envelope("r", 1, 5, "old"), envelope("c", 2, 6, "old"), envelope("c", 3, 7, "old"));
+        sql("UPDATE @ SET status = 'mended' WHERE id < 3");
+        add("note", "string");
+        for (int id = 1; id <= 3; id++) {
+            send(
+                    change("c", 10 * id, "'status':'new','id':" + id),
+                    "{\"record_timestamp()\":1,"
+                            + change("d", 10 * id + 1, "'status':'old','note':'n','id':" + id)
+                                    .substring(1));
+        }
+        assertThat(rows()).containsExactly("1:new", "2:new", "3:new");
+    }
+
+    @Test
+    void aReplayShowsNoDroppedValueInAColumnThatWasAddedAgain() {
+        send(envelope("c", 1, 10, "dropped"));
+        alter(new SchemaEdit.Drop("status"));
+        add("status", "string");
+        send(envelope("c", 1, 10, "dropped"), envelope("c", 2, 20, "new"));
+        assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new");
+    }
+
+    @Test
+    void aSnapshotsRowThatEqualsAStatementsIsNoBadRecord() {
+        send(envelope("c", 1, 10, "a"), envelope("c", 2, 11, "a"));
+        sql("UPDATE @ SET status = 'b'");
+        send(envelope("r", 1, 20, "b"), envelope("r", 2, 20, "c"));
+        assertThat(rows()).containsExactly("1:b", "2:b");
+        assertThat(table().edits().setAside()).isOne();
+    }
+
     @Test
     void aDefaultThatMayStandForANullStopsItsLane() {
         String optional = "'type':'string','optional':true,'default':'new'";

@@ -71,18 +71,32 @@ class UpgradedKeyedTableIT extends KeyedTables {
         assertThat(rows()).isEmpty();
     }
 
-    /** A release of level 14 takes a file of noted deletes for the graves of another order. */
+    /** A release of level 14 refuses to key a table that has a file of graves of another order, but not for one of no order. */
     @Test
-    void aTableThatIsMadePlainNotesDeletesOnlyFromLevel15On() {
+    void aTableThatIsMadePlainAtLevel14NotesDeletesInFilesThatSeemToHaveNoOrder() {
         client.cluster().raiseLevel(FormatLevel.LEVEL_14).join();
+        create(ORDERED);
+        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"));
+        Rekeying.turnOff(context(), false);
+        send(delete(1, 6));
+        assertThat(table().edits().ofGraves())
+                .isNotEmpty()
+                .allMatch(file -> file.path().matches(".*\\.o\\.\\d+\\.crc32c-.*"));
+
+        upgrade();
+        send(delete(2, 6));
+        assertThat(table().edits().ofGraves()).anyMatch(file -> file.path().contains(".o0-0-0."));
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+        assertThat(rows()).containsExactly("3:c");
+        assertThat(table().edits().ofGraves()).hasSize(1);
+    }
+
+    /** A release of level 13 cannot read a file of noted deletes. */
+    @Test
+    void aTableThatIsMadePlainAtLevel13NotesNoDeletes() {
         create(ORDERED);
         Rekeying.turnOff(context(), false);
         assertThat(table().edits().ofGraves()).isEmpty();
-
-        Rekeying.apply(context(), ORDERED, Set.of());
-        upgrade();
-        Rekeying.turnOff(context(), false);
-        assertThat(table().edits().ofGraves()).hasSize(1);
     }
 
     private void upgrade() {

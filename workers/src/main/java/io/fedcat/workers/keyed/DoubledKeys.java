@@ -24,6 +24,9 @@ final class DoubledKeys {
 
     private static final long PERHAPS_ONLY_THE_TABLES = 2;
 
+    /** Likewise, one that a statement made of a row of the source. */
+    private static final long ALSO_THE_SOURCES = 3;
+
     private enum Left {
         NO_ROW,
         THE_LATER,
@@ -62,8 +65,20 @@ final class DoubledKeys {
             states.mark(
                     displacedOf(key, transaction, row.order().isKnown() ? OF_A_STATEMENT : PERHAPS_ONLY_THE_TABLES),
                     order);
+            if (cameFromTheSource(key, row)) {
+                states.mark(displacedOf(key, transaction, ALSO_THE_SOURCES), order);
+            }
         }
         displaced.put(key, row);
+    }
+
+    /** An earlier release marked no statement's keys, so one of its rows without an order counts as inserted. */
+    private boolean cameFromTheSource(Key key, Version ofAStatement) {
+        return states.markOf(Mark.INSERTED.of(key))
+                        .filter(ofAStatement.order()::tiesWith)
+                        .isEmpty()
+                && (ofAStatement.order().isKnown()
+                        || states.markOf(Mark.SNAPSHOT_EDITED.of(Mark.TABLE)).isPresent());
     }
 
     /** Whether a delete that would win leaves its key a row. It then sees to which. */
@@ -138,9 +153,15 @@ final class DoubledKeys {
                             ? new Verdict(Left.THE_LATER, true)
                             : new Verdict(Left.NO_ROW, false);
         }
-        if (!namesTheEarlier && !seemsDeferred && named.mayHaveDefaults()) {
-            // Nothing speaks for a deferrable key, and values that are no known row's may be the columns' defaults.
-            return new Verdict(Left.NO_ROW, true);
+        if (!namesTheEarlier
+                && !seemsDeferred
+                && named.mayHaveDefaults()
+                && (named.hasHeaders() || !moves.hadADeleteAt(row.order()))) {
+            // Values that are no known row's may be the columns' defaults, unless the source has a row that differs
+            // from the table's copy.
+            boolean mayNameTheEarlier = wasDisplaced.test(ALSO_THE_SOURCES)
+                    || (!wasEdited && named.beforeAdding().stream().anyMatch(wasDisplaced::test));
+            return new Verdict(mayNameTheEarlier ? Left.THE_LATER : Left.NO_ROW, true);
         }
         if (!isDeferrable) {
             states.mark(Mark.DEFERRABLE.of(Mark.TABLE), delete.order());

@@ -3,6 +3,7 @@ package io.fedcat.workers.keyed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Field;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyReader;
@@ -13,8 +14,10 @@ import io.fedcat.stores.row.RowImages;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,21 +30,33 @@ import org.jspecify.annotations.Nullable;
 /** Tells rows apart by their values, for a few of a round's keys: their published rows, their new ones, and those that their deletes name. */
 final class Fingerprints {
     /**
+     * @param beforeAdding those of its row as it would be if some last columns had been added later
      * @param mayBeOnlyAKey whether its values may be no row's
-     * @param mayHaveDefaults whether they may be defaults that it does not name, while its headers show that it changes no key
+     * @param mayHaveDefaults whether they may be defaults that it does not name
+     * @param hasHeaders whether its log would show that it changes a key
      */
-    record Deleted(long values, boolean mayBeOnlyAKey, boolean mayHaveDefaults, boolean changesAKey) {}
+    record Deleted(
+            long values,
+            List<Long> beforeAdding,
+            boolean mayBeOnlyAKey,
+            boolean mayHaveDefaults,
+            boolean hasHeaders,
+            boolean changesAKey) {}
 
     /** That of a row which could not be read. */
     static final long UNKNOWN = 0;
 
-    private static final Deleted UNREAD = new Deleted(-1, false, false, false);
+    private static final Deleted UNREAD = new Deleted(-1, List.of(), false, false, false, false);
 
     private final ChangeRound round;
     private final KeyIndex index;
     private final Set<Key> wanted = new HashSet<>();
     private final Map<Origin, Long> rows = new ConcurrentHashMap<>();
     private final Map<Origin, Deleted> deletes = new HashMap<>();
+
+    /** For each of those, the columns that its schema gives no default. */
+    private final Map<Origin, BitSet> withoutDefaults = new HashMap<>();
+
     private int known;
 
     Fingerprints(ChangeRound round, KeyIndex index) {
@@ -56,6 +71,12 @@ final class Fingerprints {
 
     long ofRow(Origin row) {
         return rows.getOrDefault(row, UNKNOWN);
+    }
+
+    /** For two rows of a key, which it {@linkplain #want wants}. */
+    boolean areEqual(Key key, Origin one, Origin other) {
+        want(key);
+        return ofRow(one) != UNKNOWN && ofRow(one) == ofRow(other);
     }
 
     Deleted ofDelete(Origin delete) {
@@ -74,14 +95,30 @@ final class Fingerprints {
         round.readThose(
                 deletes.keySet(),
                 images.decoded(),
-                (batch, row) -> deletes.put(
-                        batch.origin(row),
-                        new Deleted(
-                                of(images, place -> images.before(batch, row, place)),
-                                images.mayBeOnlyAKey(batch, row),
-                                !images.showsDefaults(batch, row) && images.changesNoKey(batch, row),
-                                images.changesAKey(batch, row))));
+                (batch, row) -> deletes.put(batch.origin(row), deletedBy(images, batch, row)));
         return true;
+    }
+
+    private Deleted deletedBy(RowImages images, Batch batch, int row) {
+        boolean mayHaveDefaults = !images.showsDefaults(batch, row)
+                && images.hasOnlyFillersIn(batch, row, withoutDefaults.getOrDefault(batch.origin(row), new BitSet()));
+        List<Field> fields = round.log().mapping();
+        long attachedAt = fields.stream().mapToLong(Field::since).min().orElse(0);
+        return new Deleted(
+                of(images, place -> images.before(batch, row, place)),
+                images.places().stream()
+                        .filter(added -> mayHaveDefaults && fields.get(added).since() > attachedAt)
+                        .map(added -> of(images, place -> place < added ? images.before(batch, row, place) : null))
+                        .toList(),
+                images.mayBeOnlyAKey(batch, row),
+                mayHaveDefaults,
+                images.hasHeaders(batch, row),
+                images.changesAKey(batch, row));
+    }
+
+    static long ofValue(Batch batch, int row, int place) {
+        return digestOf(IntStream.of(place), column -> batch.column(column).get(row))
+                .getLong();
     }
 
     static ByteBuffer digestOf(Batch batch, int row, IntPredicate columns) {
@@ -111,6 +148,7 @@ final class Fingerprints {
                 if (op.hasKey() && wanted.contains(keys.key(batch, row))) {
                     if (op == ChangeOp.DELETE) {
                         deletes.put(batch.origin(row), UNREAD);
+                        withoutDefaults.put(batch.origin(row), round.format().withoutDefaults(records, row));
                     } else {
                         note(images, batch, row);
                     }

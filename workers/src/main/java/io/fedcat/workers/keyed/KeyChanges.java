@@ -7,6 +7,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Author;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
@@ -14,6 +15,7 @@ import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.row.Batch;
@@ -24,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,12 +54,25 @@ public final class KeyChanges {
                 .forEach(batch ->
                         requireEach(batch, table.schema().columns(), (key, order) -> gained.put(key, order) == null));
         LiveRows live = LiveRows.keysOf(stores, table);
+        AtomicBoolean updatesASnapshot = new AtomicBoolean();
         live.forThose(changes.killed(), live.eachKey((key, version) -> {
+            if (gained.containsKey(key)
+                    && !version.order().isKnown()
+                    && version.origin().author() == Author.RECORD) {
+                updatesASnapshot.set(true);
+            }
             Grave grave = Precedence.graveOf(version.order(), gained.remove(key));
             if (grave != null && !upsert.orderBy().isEmpty()) {
                 bury(key, grave);
             }
         }));
+        if (upsert.format() == Upsert.Format.DEBEZIUM) {
+            // By these, DoubledKeys tells the rows that the source has too.
+            gained.forEach((key, order) -> bury(Mark.INSERTED.of(key), new Grave(Grave.Kind.MARK, order)));
+            if (updatesASnapshot.get()) {
+                bury(Mark.SNAPSHOT_EDITED.of(Mark.TABLE), new Grave(Grave.Kind.MARK, Order.NONE));
+            }
+        }
         if (!gained.isEmpty()) {
             new LiveRows(stores, live.scan().where(aroundAddedKeys())).forAll(this::requireNoneGained);
         }

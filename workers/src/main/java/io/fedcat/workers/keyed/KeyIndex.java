@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +160,10 @@ public final class KeyIndex implements AutoCloseable {
     @Nullable
     Grave grave(Key key) {
         return graves.get(key);
+    }
+
+    void forEachGrave(Consumer<Grave> action) {
+        graves.forEach(action);
     }
 
     /** Some of them may be dead. */

@@ -1,22 +1,42 @@
 package io.fedcat.workers.keyed;
 
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.Origin;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Debezium sends a change of key as a delete and an insert at one place in PostgreSQL's log, perhaps to different lanes. */
 final class KeyMoves {
     private final ChangeRound round;
+    private final KeyIndex index;
     private @Nullable Map<Order, Origin> deletes;
+    private long @Nullable [] buried;
 
-    KeyMoves(ChangeRound round) {
+    KeyMoves(ChangeRound round, KeyIndex index) {
         this.round = round;
+        this.index = index;
+    }
+
+    /** Whether an earlier round had a delete at this place. The first call goes through all graves. */
+    boolean hadADeleteAt(Order place) {
+        if (buried == null) {
+            LongStream.Builder places = LongStream.builder();
+            index.forEachGrave(grave -> {
+                if (grave.kind() != Grave.Kind.MARK) {
+                    places.add(grave.order().first());
+                }
+            });
+            buried = places.build().sorted().toArray();
+        }
+        return Arrays.binarySearch(buried, place.first()) >= 0;
     }
 
     boolean has(Order place) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Each key's row, grave and marks, as a cut has them and some records have changed them since. */
 final class KeyStates {
+    private static final long BASE = 1L << 31;
+
     private final KeyIndex index;
     private final KeyMap rows;
     private final GraveMap gravesByKey;
@@ -111,6 +113,20 @@ final class KeyStates {
     /** The highest order that it was marked with. */
     Optional<Order> markOf(Key marked) {
         return Optional.ofNullable(grave(marked)).map(Grave::order);
+    }
+
+    /** A table without an order has no room for one in its graves, so two marks hold the number in place of their lanes. */
+    void markWithNumber(Key marked, long number) {
+        bury(marked, new Grave(Grave.Kind.MARK, Order.NONE, (int) (number % BASE)));
+        bury(Mark.UPPER_DIGITS.of(marked), new Grave(Grave.Kind.MARK, Order.NONE, (int)
+                Math.min(number / BASE, BASE - 1)));
+    }
+
+    /** The last that it was {@linkplain #markWithNumber marked with}, or -1. */
+    long numberOf(Key marked) {
+        Grave lower = grave(marked);
+        Grave upper = grave(Mark.UPPER_DIGITS.of(marked));
+        return lower == null || upper == null ? -1 : upper.lane() * BASE + lower.lane();
     }
 
     /** The versions that the records have left. */

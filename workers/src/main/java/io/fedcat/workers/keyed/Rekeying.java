@@ -106,7 +106,7 @@ public final class Rekeying {
     }
 
     /**
-     * Makes a table plain. Unless it forgets its deletes, it keeps those that it remembers, and from format level 15 on
+     * Makes a table plain. Unless it forgets its deletes, it keeps those that it remembers, and from format level 14 on
      * {@linkplain PlainDeletes notes} the later ones.
      *
      * @throws CatalogException if the catalog refuses it
@@ -120,7 +120,7 @@ public final class Rekeying {
         boolean notes = !forgetsDeletes
                 && first.keyed()
                 && first.schema().recordFormat() == Upsert.Format.PLAIN
-                && catalog.level().has(FormatLevel.LEVEL_15);
+                && catalog.level().has(FormatLevel.LEVEL_14);
         if (!notes && (!forgetsDeletes || first.edits().ofGraves().isEmpty())) {
             catalog.save(List.of(new SetUpsert(first.name(), first.schema().id(), null, LaneVector.EMPTY)));
             return;

@@ -56,6 +56,8 @@ public final class Resolution {
     private final boolean isOrdered;
     private final KeyStates states;
     private final Arrivals arrivals;
+    private final PassedRecords passed;
+    private final Fingerprints values;
     private final Truncations truncations;
     private final DoubledKeys doubled;
     private final Completions completions;
@@ -70,7 +72,12 @@ public final class Resolution {
     private long outdated;
 
     private Resolution(
-            ChangeRound round, KeyIndex index, Map<Origin, String> refused, Fingerprints values, KeyMoves moves) {
+            ChangeRound round,
+            KeyIndex index,
+            Map<Origin, String> refused,
+            Fingerprints values,
+            KeyMoves moves,
+            Map<Integer, Long> unreadBelow) {
         Schema schema = round.table().schema();
         this.round = round;
         this.format = round.format();
@@ -80,37 +87,41 @@ public final class Resolution {
         this.isOrdered = !schema.orderColumns().isEmpty();
         this.states = new KeyStates(schema, index);
         this.arrivals = new Arrivals(schema, round.log().name());
+        this.passed = new PassedRecords(round, states, unreadBelow);
+        this.values = values;
         this.truncations = new Truncations(round.log(), states);
         this.doubled = new DoubledKeys(states, values, moves);
         this.completions = new Completions(round, states, moves);
-        this.repeats = new Repeats(index, states);
+        this.repeats = new Repeats(round, index, states);
     }
 
     /**
      * It adds to the round's refusals. It begins again whenever it learns of one, or of a row's values, that an earlier decision depends on.
      *
      * @param index is brought to the round's cut, and then only read
+     * @param unreadBelow as {@link StoppedLanes#unreadBelow}
      * @throws StoreException a {@link io.fedcat.stores.error.RecordFailure}, if a record stops its lane
      */
-    public static Resolution of(ChangeRound round, KeyIndex index) {
+    public static Resolution of(ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow) {
         index.follow(round.table());
         boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
         Map<Origin, String> refused = new HashMap<>();
         Fingerprints values = new Fingerprints(round, index);
-        KeyMoves moves = new KeyMoves(round);
+        KeyMoves moves = new KeyMoves(round, index);
         while (true) {
             DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
             Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
-            Resolution resolution = new Resolution(round, index, refused, values, moves);
+            Resolution resolution = new Resolution(round, index, refused, values, moves, unreadBelow);
             round.ranges()
                     .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
             if (values.read() || (completes && round.refusals().misfits().size() > known.size())) {
                 continue;
             }
-            resolution.repeats.undo(round);
+            resolution.repeats.undo();
             Map<Origin, String> unknowable = resolution.completions.trace();
             unknowable.forEach(resolution::refuse);
             if (unknowable.isEmpty()) {
+                resolution.passed.finish();
                 resolution.setAside();
                 return resolution;
             }
@@ -230,11 +241,26 @@ public final class Resolution {
                 record.origin().lane());
         Version live = states.row(key);
         long sentAtMs = format.sentAtMs(decoded, row);
-        switch (judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs)) {
+        Precedence.Verdict verdict = passed.wasOvertaken(key, record.origin(), sentAtMs, live)
+                        && goByArrival(change, Order.NONE, live)
+                ? Precedence.Verdict.OUTDATED
+                : judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs);
+        switch (verdict) {
             case OUTDATED -> outdated++;
-            case IN_DOUBT -> inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
+            case IN_DOUBT -> {
+                if (op == ChangeOp.READ
+                        && live != null
+                        && live.origin().author() == Author.STATEMENT
+                        && format.readsOnlyTheRow()
+                        && values.areEqual(key, live.origin(), record.origin())) {
+                    outdated++;
+                } else {
+                    inDoubt.put(record.origin(), PERHAPS_A_REPLAY);
+                }
+            }
             case WINS -> {
                 arrivals.won(key, record, sentAtMs);
+                passed.won(key, record, sentAtMs);
                 if (op == ChangeOp.DELETE) {
                     delete(key, change, record, live, format.changesAKey(decoded, row));
                     return false;

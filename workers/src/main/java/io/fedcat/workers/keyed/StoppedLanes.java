@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,9 @@ public final class StoppedLanes implements AutoCloseable {
 
         long end;
 
+        /** Where its last damage ends, or 0. */
+        long unreadBelow;
+
         Backlog(List<Long> readUnder, int orderColumns, long start) {
             this.readUnder = readUnder;
             this.orders = new KeyMap(orderColumns, memory, origin -> false);
@@ -112,9 +116,20 @@ public final class StoppedLanes implements AutoCloseable {
             ToLongFunction<LaneRange> reading = range -> readUpToFailure(table, log, range, backlog);
             while (ends.get(lane) > backlog.end) {
                 LaneRange rest = LaneRange.of(lane, backlog.end, ends.get(lane));
-                backlog.end = endOfDamage(rest.onFrom(reading.applyAsLong(rest)), reading);
+                LaneRange damaged = rest.onFrom(reading.applyAsLong(rest));
+                backlog.end = endOfDamage(damaged, reading);
+                if (damaged.length() > 0) {
+                    backlog.unreadBelow = backlog.end;
+                }
             }
         }
+    }
+
+    /** For each lane with damaged records, whose keys are unknown, where those end. */
+    public Map<Integer, Long> unreadBelow() {
+        return backlogs.entrySet().stream()
+                .filter(lane -> lane.getValue().unreadBelow > 0)
+                .collect(Collectors.toMap(Map.Entry::getKey, lane -> lane.getValue().unreadBelow));
     }
 
     /** @throws Overtaking if one of the round's records must wait */

@@ -186,7 +186,8 @@ final class Resolver {
                             grown,
                             changes::read,
                             attempt.refusals),
-                    keys);
+                    keys,
+                    backlogs.unreadBelow());
             DeadSet setAside = attempt.bad
                     .saveOnly(lane -> !stops.containsKey(lane))
                     .minus(context.stores().deadRows().of(table));

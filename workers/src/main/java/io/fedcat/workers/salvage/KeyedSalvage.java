@@ -25,6 +25,7 @@ import io.fedcat.workers.keyed.KeyIndex;
 import io.fedcat.workers.keyed.Refusals;
 import io.fedcat.workers.keyed.Resolution;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, gives up lost graves, and voids the key indexes. */
@@ -83,7 +84,8 @@ final class KeyedSalvage {
                         kept,
                         range -> stores.log(left, log).batches(range, columns),
                         refusals),
-                new KeyIndex(stores, new KeyMemory()));
+                new KeyIndex(stores, new KeyMemory()),
+                Map.of());
         bad.save();
         return resolution.stage(staged, DeadSet.NONE);
     }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.dead;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.stores.key.Grave;
@@ -23,9 +24,9 @@ public interface DeadFiles {
     /**
      * Writes a durable file of at least one grave, reads it back, and gives its path.
      *
-     * @param orderBy the ids of the columns that order them. It is empty below format level 14, whose readers know only files without them.
+     * @param orderBy the ids of the columns that order them. A file names them only from format level 14 on.
      */
-    String writeGraves(long token, Graves graves, Optional<List<Integer>> orderBy);
+    String writeGraves(long token, Graves graves, List<Integer> orderBy, FormatLevel level);
 
     /**
      * As {@link Graves#read}.

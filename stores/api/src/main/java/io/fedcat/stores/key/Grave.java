@@ -6,7 +6,7 @@ import java.util.List;
  * What is remembered of a key beside its row, so that a replay undoes nothing.
  *
  * @param order the highest that the key has had without a row to show it
- * @param lane in which the delete of an {@link Kind#OPEN} one arrived
+ * @param lane in which the delete of an {@link Kind#OPEN} one arrived. A mark may hold any number there.
  */
 public record Grave(Kind kind, Order order, int lane) {
     /** Files hold their ordinals. */
@@ -26,7 +26,7 @@ public record Grave(Kind kind, Order order, int lane) {
     }
 
     private static final int LANE_SHIFT = Byte.SIZE;
-    private static final List<Kind> KINDS = List.of(Kind.values());
+    static final List<Kind> KINDS = List.of(Kind.values());
 
     public Grave(Kind kind, Order order) {
         this(kind, order, 0);

@@ -7,7 +7,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadFiles;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +47,8 @@ public record GraveFiles(DeadFiles store, Table table) {
 
     /** Writes as many as the table remembers and a format level can hold, and gives the file's path. It is null if that is none. */
     public @Nullable String write(long token, Graves graves, FormatLevel level) {
-        boolean namesItsOrder = level.has(FormatLevel.LEVEL_14);
-        Graves kept = namesItsOrder ? graves : graves.ofFirstFormat();
+        Graves kept = level.has(FormatLevel.LEVEL_14) ? graves : graves.ofFirstFormat();
         kept.keepNewest();
-        return kept.size() == 0
-                ? null
-                : store.writeGraves(token, kept, Optional.of(orderBy()).filter(ids -> namesItsOrder));
+        return kept.size() == 0 ? null : store.writeGraves(token, kept, orderBy(), level);
     }
 }

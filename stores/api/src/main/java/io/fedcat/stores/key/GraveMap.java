@@ -1,6 +1,7 @@
 package io.fedcat.stores.key;
 
 import io.fedcat.stores.row.Origin;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Grave} of each of many keys. */
@@ -16,11 +17,18 @@ public record GraveMap(KeyMap versions) {
                 key, pack(grave), (earlier, later) -> pack(unpack(earlier).then(grave)));
     }
 
+    public void forEach(Consumer<Grave> action) {
+        versions.forEach((key, packed) -> action.accept(unpack(packed)));
+    }
+
     private static Version pack(Grave grave) {
-        return new Version(new Origin("", (int) grave.code(), 0), grave.order());
+        // The map keeps an entry for each lane and block of positions, so what may be any number goes in the position.
+        return new Version(
+                new Origin("", Grave.KINDS.indexOf(grave.kind()), Integer.toUnsignedLong(grave.lane())), grave.order());
     }
 
     private static Grave unpack(Version packed) {
-        return Grave.of(packed.origin().lane(), packed.order());
+        return new Grave(Grave.KINDS.get(packed.origin().lane()), packed.order(), (int)
+                packed.origin().position());
     }
 }

@@ -29,7 +29,17 @@ public enum Mark {
     /** By column and place, a long array that the delete of a change of key lacked. */
     LONG_IN_OLD_KEY(13),
     /** Likewise, a null in its insert. */
-    NULL_IN_NEW_KEY(14);
+    NULL_IN_NEW_KEY(14),
+    /** A statement inserted the key's row, so the source need not have it. */
+    INSERTED(15),
+    /** A statement has updated a snapshot's row, under the key {@link #TABLE}. */
+    SNAPSHOT_EDITED(16),
+    /** By a stopped lane, where its records with unknown keys end, under a key for its log. */
+    UNREAD_BELOW(17),
+    /** By such a lane, the timestamp of the key's last record that passed them. */
+    PASSED_AT(18),
+    /** The upper digits of a number that another mark holds. */
+    UPPER_DIGITS(19);
 
     public static final Key TABLE = new Key(0, 0);
 

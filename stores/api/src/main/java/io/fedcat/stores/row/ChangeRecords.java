@@ -73,6 +73,7 @@ public final class ChangeRecords {
     private final int beforePlace;
     private final int snapshotPlace;
     private final int scalarsPlace;
+    private final int withoutDefaultsPlace;
     private final int[] otherKeyPlaces;
     private final int tombstonePlace;
     private final int recordKeyPlace;
@@ -114,6 +115,7 @@ public final class ChangeRecords {
         this.snapshotPlace =
                 ofEnvelopes ? add(ColumnType.Kind.STRING, "json_text(%s)".formatted(StatedFields.SNAPSHOT)) : NOWHERE;
         this.scalarsPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:scalars") : NOWHERE;
+        this.withoutDefaultsPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:without-defaults") : NOWHERE;
         this.otherKeyPlaces = resolves && isByLsn
                 ? Stream.of(RowImages.OLD_KEY_FIELD, RowImages.NEW_KEY_FIELD)
                         .mapToInt(header -> add(ColumnType.Kind.BINARY, header))
@@ -163,6 +165,12 @@ public final class ChangeRecords {
         return isByLsn;
     }
 
+    /** Whether each column but those of the key and the order is a field of the source's row. */
+    public boolean readsOnlyTheRow() {
+        return IntStream.of(otherPlaces)
+                .allMatch(place -> pathInEnvelope(fields.get(place)).startsWith(AFTER));
+    }
+
     /** A place in PostgreSQL's log that the record's transaction committed after. No two transactions have the same. */
     public Order committedAfter(Batch records, int row) {
         if (sequencePlace == NOWHERE) {
@@ -183,6 +191,11 @@ public final class ChangeRecords {
     /** The columns that are no arrays in the source, as far as the record has a schema to say so. */
     public BitSet scalars(Batch records, int row) {
         return bitsAt(scalarsPlace, records, row);
+    }
+
+    /** Likewise, those that have no default there. */
+    public BitSet withoutDefaults(Batch records, int row) {
+        return bitsAt(withoutDefaultsPlace, records, row);
     }
 
     /** Whether a header says that it is half of a change of key. */
@@ -227,6 +240,7 @@ public final class ChangeRecords {
             @Nullable Object[] values,
             Supplier<Predicate<String>> defaults) {
         values[scalarsPlace] = stated.scalars();
+        values[withoutDefaultsPlace] = stated.withoutDefaults();
         Object snapshot = values[snapshotPlace] instanceof Encoded json ? json.value() : values[snapshotPlace];
         if (stated.hasDefaults() && "\"false\"".equals(snapshot)) {
             stated.perhapsNull(defaults.get()).findFirst().ifPresent(place -> {

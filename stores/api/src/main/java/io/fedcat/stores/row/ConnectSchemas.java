@@ -65,6 +65,12 @@ public final class ConnectSchemas {
             JsonNode field = fieldAt(root, path);
             return field.path("optional").asBoolean() && field.hasNonNull("default");
         }
+
+        @Override
+        public boolean lacksADefault(String path) {
+            JsonNode field = fieldAt(root, path);
+            return !field.isMissingNode() && !field.hasNonNull("default");
+        }
     }
 
     private final List<LogField> fields;

@@ -13,10 +13,12 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.Undecodable;
 import io.fedcat.stores.error.UnreadableRecordException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the source's row before and after a change from Debezium's envelopes, as they were sent. A resolver needs that of few records. */
@@ -43,6 +45,9 @@ public final class RowImages {
     /** The places, in the table, of the columns that come from the source's row and are not of the key. */
     private final List<Integer> places = new ArrayList<>();
 
+    /** For each of those, its name in the source's row. */
+    private final List<String> names = new ArrayList<>();
+
     private final Set<String> keyFields = new HashSet<>();
     private final Projection decoded;
 
@@ -61,6 +66,7 @@ public final class RowImages {
                 keyFields.add(LogField.parse(field.name()).path().replaceFirst(".*\\.", ""));
             } else if (path.startsWith(AFTER)) {
                 places.add(place);
+                names.add(path.substring(AFTER.length()));
                 columns.addAll(List.of(column, column));
                 fields.addAll(List.of(ChangeRecords.movedTo("before." + path.substring(AFTER.length()), field), field));
             }
@@ -97,7 +103,20 @@ public final class RowImages {
 
     /** Whether it lacks such a header in a log that has headers. */
     public boolean changesNoKey(Batch images, int row) {
-        return !images.column(TIMESTAMP).isNull(row) && !changesAKey(images, row);
+        return hasHeaders(images, row) && !changesAKey(images, row);
+    }
+
+    /** Whether its log has any. */
+    public boolean hasHeaders(Batch images, int row) {
+        return !images.column(TIMESTAMP).isNull(row);
+    }
+
+    /** Whether the row before has no more in these of the table's columns than Debezium fills in. */
+    public boolean hasOnlyFillersIn(Batch images, int row, BitSet some) {
+        JsonNode before = tree(images, row, BEFORE);
+        return IntStream.range(0, places.size())
+                .filter(i -> some.get(places.get(i)))
+                .allMatch(i -> isFiller(before.path(names.get(i))));
     }
 
     /** Whether PostgreSQL may have sent only the key of the row before, as it does without a full replica identity. */

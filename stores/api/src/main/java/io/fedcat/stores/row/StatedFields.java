@@ -18,26 +18,38 @@ public final class StatedFields {
 
         /** Whether the field may be null, and has another default. */
         boolean hasDefault(String path);
+
+        /** Whether the schema has that field, and gives it no default but null. */
+        boolean lacksADefault(String path);
     }
 
     private final byte[] scalars;
+    private final byte[] withoutDefaults;
     private final Map<Integer, String> withDefaults = new TreeMap<>();
 
     /** @param paths by the columns' places */
     StatedFields(Map<Integer, String> paths, Written schema) {
         BitSet places = new BitSet();
+        BitSet lacking = new BitSet();
         paths.forEach((place, path) -> {
             places.set(place, schema.isScalar(path));
+            lacking.set(place, schema.lacksADefault(path));
             if (schema.hasDefault(path) && schema.hasDefault(SNAPSHOT)) {
                 withDefaults.put(place, path);
             }
         });
         this.scalars = places.toByteArray();
+        this.withoutDefaults = lacking.toByteArray();
     }
 
     /** The places of the columns that are no arrays, as the bytes of a {@link BitSet}. They must not be changed. */
     byte[] scalars() {
         return scalars;
+    }
+
+    /** Likewise, those that are known to have no default. */
+    byte[] withoutDefaults() {
+        return withoutDefaults;
     }
 
     /** The places of the columns whose value in a record may stand for a null. */

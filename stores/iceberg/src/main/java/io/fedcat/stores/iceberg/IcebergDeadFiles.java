@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.DeadFile;
 import io.fedcat.model.table.Edits;
 import io.fedcat.stores.dead.DeadFiles;
@@ -12,6 +13,7 @@ import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMemory;
+import io.fedcat.stores.key.NotedDelete;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -40,6 +42,9 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     private static final Pattern ORDER_OF_GRAVES =
             Pattern.compile("\\.o((?:\\d{1,9}-){0,3}\\d{1,9})?\\.\\d+\\.crc32c-");
 
+    /** The release of level 14 takes such a file for one of no order, which it drops. One of an unknown order would make it refuse to key the table. */
+    private static final String NOTED_AT_LEVEL_14 = ".noted.o";
+
     private interface Contents {
         void writeTo(OutputStream out) throws IOException;
     }
@@ -67,10 +72,16 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     @Override
-    public String writeGraves(long token, Graves graves, Optional<List<Integer>> orderBy) {
-        String order = orderBy.map(ids -> ids.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", "")))
-                .orElse("");
-        String name = write(token, order + "." + graves.size(), out -> graves.write(out, orderBy.isEmpty()), GRAVES);
+    public String writeGraves(long token, Graves graves, List<Integer> orderBy, FormatLevel level) {
+        boolean inFirstFormat = !level.has(FormatLevel.LEVEL_14);
+        String order = orderBy.equals(NotedDelete.ORDER_BY) && !level.has(FormatLevel.LEVEL_15)
+                ? NOTED_AT_LEVEL_14
+                : orderBy.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", ""));
+        String name = write(
+                token,
+                (inFirstFormat ? "" : order) + "." + graves.size(),
+                out -> graves.write(out, inFirstFormat),
+                GRAVES);
         read(new DeadFile(name, 0));
         return name;
     }
@@ -92,6 +103,9 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public Optional<List<Integer>> orderOfGraves(DeadFile file) {
+        if (file.path().contains(NOTED_AT_LEVEL_14)) {
+            return Optional.of(NotedDelete.ORDER_BY);
+        }
         return ORDER_OF_GRAVES
                 .matcher(file.path())
                 .results()

@@ -26,10 +26,13 @@ record AvroEnvelope(Schema schema) implements StatedFields.Written {
     @Override
     public boolean hasDefault(String path) {
         Schema.Field field = fieldAt(path);
-        return field != null
-                && field.schema().isNullable()
-                && field.hasDefaultValue()
-                && !JsonProperties.NULL_VALUE.equals(field.defaultVal());
+        return field != null && field.schema().isNullable() && !lacksADefault(path);
+    }
+
+    @Override
+    public boolean lacksADefault(String path) {
+        Schema.Field field = fieldAt(path);
+        return field != null && (!field.hasDefaultValue() || JsonProperties.NULL_VALUE.equals(field.defaultVal()));
     }
 
     /** Tells the paths at which a record holds its field's default. */

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -218,6 +219,8 @@ class AvroRecordsTest {
                         null,
                         Batch.Builder.of(decoded.types(), 1, 0));
 
+        assertThat(Stream.of("after.id", "after.note", "after.other").filter(new AvroEnvelope(envelope)::lacksADefault))
+                .containsExactly("after.id");
         decode.accept("\2\0\2n\2");
         decode.accept("\2\0\2x\0\12false");
         assertThatThrownBy(() -> decode.accept("\2\0\2n\0\12false"))

@@ -1,27 +1,16 @@
 #!/usr/bin/env python3
-"""Below format level 15, a delete arrives between `table upsert --off` and on, and its log is trimmed meanwhile. It becomes its key's
+"""Below format level 14, a delete arrives between `table upsert --off` and on, and its log is trimmed meanwhile. It becomes its key's
 row, with nulls.
 Breaks P102. Cause: a table that is made plain there notes no deletes, and keying it applies only the deletes that the log still holds.
 In the control, the log is not trimmed.
 """
 
-import shutil
-import subprocess
-
 from confluent_kafka import TopicPartition
-from rig import CONTROL, PORT, main
-
-
-def release(commit):
-    return subprocess.check_output(["harness/upgrade/release", commit], text=True).strip() + "/bin/fedcat"
+from rig import CONTROL, main
 
 
 def case(rig):
-    cluster = rig.dir + "/cluster"
-    rig.run("cluster", "down", "--dir", cluster)
-    shutil.rmtree(cluster)
-    up = ["cluster", "up", "--dir", cluster, "--nodes", "1", "--base-port", str(PORT), "--heap", "256m"]
-    subprocess.run([release("b23ec63d"), *up], env=rig.env("512m"), check=True)
+    rig.start_with_release("30b91500")
     kafka = rig.kafka()
     table = rig.create("stock", {"id": "long", "amount": "int"}, {}, location=kafka.topic("stock"))
     kafka.send("stock", *[(str(key), {"id": key, "amount": 5}) for key in (1, 2)])
