@@ -10,7 +10,12 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.request.ReleaseBackup;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.FalseIndex;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.fixture.Exported;
@@ -23,8 +28,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +121,57 @@ class LastCopiesIT extends OnOwnCatalog {
                 dir.resolve("standby").toString()));
 
         assertThat(salvageAndExportWithoutTheCache().counts().missing()).isEqualTo(1);
+    }
+
+    @Test
+    void aSalvageKeepsRowsThatOnlyAnOlderIndexLists() throws IOException {
+        cacheAndLose("float", 1.5f);
+        widening("double").forEach(shipments::alter);
+        FalseIndex.write(cache(), shipments.table(), ROWS, Map.of());
+
+        assertThat(salvageAndExportWithoutTheCache().counts().missing()).isEqualTo(1);
+    }
+
+    /** The renderer leaves a lane alone after a few misfits, as it does those beyond a round's work. */
+    @Test
+    void aCachedFileOfAnotherSchemaStaysUntilItsRowsAreRenderedAgain() throws IOException {
+        shipments.ingest(LOG, 100);
+        render();
+        List<Path> cached = Volumes.filesIn(dir, "/cache/.*parquet$");
+        shipments.alter(new SchemaEdit.Remap("status", LOG, "state"));
+        shipments.alter(new SchemaEdit.Remap("weight", LOG, "status"));
+
+        assertThat(render().misfits()).isNotEmpty();
+        collectTheCache();
+        assertThat(cached).isNotEmpty().allMatch(Files::exists);
+
+        shipments.alter(new SchemaEdit.Remap("weight", LOG, "weight"));
+        render();
+        collectTheCache();
+        assertThat(cached).noneMatch(Files::exists);
+    }
+
+    private TableCache.Progress render() {
+        return shipments.stores().cache(shipments.table()).render(shipments.table());
+    }
+
+    private void collectTheCache() {
+        CacheCollector collector = new CacheCollector(cache(), Duration.ZERO);
+        Supplier<Retention> retention =
+                () -> shipments.client().retention(shipments.name()).join();
+        // The first round takes the files of every index for ones that are in use.
+        collector.collect(retention);
+        collector.collect(retention);
+        shipments.ingest(ROWS, 1);
+        awaitHorizon();
+        collector.collect(retention);
+    }
+
+    private CacheDirectory cache() {
+        return shipments
+                .stores()
+                .files(shipments.table(), shipments.table().source(FILES))
+                .cache();
     }
 
     private static List<SchemaEdit> widening(String type) {

@@ -1,6 +1,8 @@
 package io.fedcat.stores.cache;
 
+import io.fedcat.model.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,6 +154,13 @@ final class KnownChunks {
     void discard(String fileName) {
         chunks.remove(fileName);
         damaged.add(fileName);
+    }
+
+    /** As the other {@code settle}, for the chunks of some covers, and the {@linkplain LastCopies#ofGaps last copies} of what those leave out. */
+    void settle(Table cut, List<SourceCover> covers, boolean atOnce, BooleanSupplier mayPage) {
+        List<Chunk> kept = new ArrayList<>(LastCopies.ofGaps(cut, covers, chunks.values()));
+        covers.stream().flatMap(SourceCover::chunks).forEach(kept::add);
+        settle(cut.changedAt(), kept, atOnce, mayPage);
     }
 
     /**

@@ -60,6 +60,11 @@ public final class LaneRanges {
         return lanes.stream().allMatch(Map::isEmpty);
     }
 
+    boolean containsAny(LaneRange range) {
+        Map.Entry<Long, LaneRange> last = lane(range.lane()).lowerEntry(range.to());
+        return last != null && last.getValue().to() > range.from();
+    }
+
     boolean containsAll(LaneRange range) {
         Map.Entry<Long, LaneRange> around = lane(range.lane()).floorEntry(range.from());
         return around != null && range.to() <= around.getValue().to();

@@ -13,6 +13,8 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,12 +49,49 @@ public final class LastCopies {
                     // On an empty mount point, nothing would seem to be cached.
                     stores.requireMarker(table, home);
                     ChunkSchema schema = ChunkSchema.of(table, source, home);
-                    List<Chunk> all = new TableCache(stores).find(table);
-                    return all.stream()
-                            .filter(chunk -> chunk.schema().isOf(schema, source))
-                            .toList();
+                    return find(new TableCache(stores), table, source, schema);
                 })
                 .orElse(List.of());
+    }
+
+    /** The writer of the newest index may not have known a file, or be of a release that dropped it. So older ones fill its gaps. */
+    private static List<Chunk> find(TableCache cache, Table table, Source source, ChunkSchema schema) {
+        List<Chunk> found = new ArrayList<>(cache.find(table));
+        found.removeIf(chunk -> !chunk.schema().isOf(schema, source));
+        LaneRanges gaps = LaneRanges.shownBy(source);
+        found.stream().filter(chunk -> !chunk.sieve().isPatch()).forEach(chunk -> gaps.take(chunk.ranges()));
+        CacheDirectory directory = cache.directory(table);
+        Index index = Index.NONE;
+        for (Iterator<String> names = directory.listIndexes().iterator(); names.hasNext() && !gaps.isEmpty(); ) {
+            index = Index.read(directory, names.next(), index).orElse(Index.NONE);
+            List<Chunk> filling = index.chunks().stream()
+                    .filter(chunk -> chunk.schema().isOf(schema, source)
+                            && chunk.ranges().stream().anyMatch(gaps::containsAny))
+                    .toList();
+            filling.stream().filter(chunk -> !chunk.sieve().isPatch()).forEach(chunk -> gaps.take(chunk.ranges()));
+            found.addAll(filling);
+        }
+        return found.stream().distinct().toList();
+    }
+
+    /**
+     * The chunks that no query can use, as after a change of schema, and whose rows have not been rendered again. That may be because their store has
+     * lost them, so they must stay in the index.
+     */
+    static List<Chunk> ofGaps(Table table, List<SourceCover> covers, Collection<Chunk> chunks) {
+        List<Chunk> last = new ArrayList<>();
+        for (SourceCover cover : covers) {
+            if (!cover.gaps().isEmpty()) {
+                Source source = cover.source();
+                ChunkSchema schema = ChunkSchema.of(table, source, TableCache.requireHome(table));
+                LaneRanges gaps = new LaneRanges(cover.gaps());
+                chunks.stream()
+                        .filter(chunk -> chunk.ranges().stream().anyMatch(gaps::containsAny))
+                        .filter(chunk -> chunk.schema().isOf(schema, source))
+                        .forEach(last::add);
+            }
+        }
+        return last;
     }
 
     /**

@@ -243,11 +243,7 @@ public final class TableCache {
 
     private static void publish(
             Table table, KnownChunks chunks, List<SourceCover> covers, Supplier<FormatLevel> level) {
-        chunks.settle(
-                table.changedAt(),
-                covers.stream().flatMap(SourceCover::chunks).toList(),
-                true,
-                () -> level.get().has(FormatLevel.LEVEL_12));
+        chunks.settle(table, covers, true, () -> level.get().has(FormatLevel.LEVEL_12));
     }
 
     /** Waits for the work in the background, so that nothing is written once the stores are closed. */

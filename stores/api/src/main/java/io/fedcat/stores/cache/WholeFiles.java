@@ -47,7 +47,7 @@ final class WholeFiles {
             List<SourceCover> covers = new Rendering(stores, table, chunks, purpose, () -> false)
                     .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
             List<Chunk> used = covers.stream().flatMap(SourceCover::chunks).toList();
-            chunks.settle(table.changedAt(), used, false, () -> false);
+            chunks.settle(table, covers, false, () -> false);
             // After a pause, or a very long rendering, the collector may have taken the first files, which no index had
             // listed.
             if (nanoClock.getAsLong() - began < KnownChunks.LEASE.toNanos() || chunks.areAllPresent(used)) {
