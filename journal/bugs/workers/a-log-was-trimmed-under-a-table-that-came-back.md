@@ -12,4 +12,4 @@ Found by an independent test of the fixes to keyed tables and trimming.
 
 **Test.** `StrandedHoldsIT.aTableThatCameBackFromACopyKeepsItsRecords`.
 
-**Cost.** If the table moves on to a third location, the first log's collector stops trimming, and says so. Trimming then needs `fedcat table trim --release`; that was not tested.
+**Cost.** It left [a race, and a stop after a second relocation](../recovery/a-collector-trimmed-a-table-that-had-just-arrived.md).

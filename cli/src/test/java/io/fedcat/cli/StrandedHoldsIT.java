@@ -3,9 +3,16 @@ package io.fedcat.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +57,45 @@ class StrandedHoldsIT extends OnALog {
         run("collector @ --once");
 
         assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
+    void aCollectorThatBeganBeforeATableCameBackKeepsItsRecords() throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        sharer.relocateAndCollect(copyOfTheLog());
+
+        try (FedcatClient client = connect();
+                Stores stores = new Stores()) {
+            WorkerContext context = WorkerContext.of(client, stores, TableName.parse(table), "collector")
+                    .withListener(event -> {
+                        if (event.step() == Step.COLLECTING && event.source().equals("log")) {
+                            sharer.run("table relocate @ log", log).text();
+                        }
+                    });
+            new Collector(context, Duration.ZERO).round();
+        }
+
+        assertThat(sharer.run("table show @ --json").text()).doesNotContain(copy.toString());
+        assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableThatIsRelocatedTwiceStopsNoTrimming(boolean isACopyOfTheCopy) throws IOException {
+        StrandedHoldsIT sharer = shareTenMovedRecords();
+        sharer.relocateAndCollect(copyOfTheLog());
+        sharer.relocateAndCollect(copy(isACopyOfTheCopy ? copy : log, dir.resolve(name + "-third")));
+
+        run("collector @ --once").text();
+
+        assertThat(firstSegmentOf(log)).doesNotExist();
+        assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    private void relocateAndCollect(Path to) {
+        run("table relocate @ log", to).text();
+        awaitHorizon();
+        run("collector @ --once").text();
     }
 
     @Test
@@ -109,6 +155,10 @@ class StrandedHoldsIT extends OnALog {
     }
 
     private Path copyOfTheLog() throws IOException {
+        return copy(log, copy);
+    }
+
+    private static Path copy(Path log, Path copy) throws IOException {
         try (Stream<Path> files = Files.walk(log)) {
             for (Path file : files.toList()) {
                 Files.copy(file, copy.resolve(log.relativize(file)));

@@ -33,6 +33,7 @@ import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -47,21 +48,97 @@ class SharedLogHoldsIT extends OnOwnCatalog {
     void holdsThatArePutBackForgetNoTableOfAnotherCatalog() throws IOException {
         shipments.handOff(8);
         Path older = Volumes.copy(dir.resolve(LOG), dir.resolve("older"));
-        Retention.Departed source = new Retention.Departed(
-                1, 0, 1, LOG, SourceKind.LOG, dir.resolve(LOG).toString());
-        ((LogStore) shipments.stores().open(CatalogId.random(), AUDIT, source)).join(1, 4);
+        ofAnotherCatalog().join(1, 4);
         for (String board : List.of("holds", "roster")) {
             Disk.deleteTree(dir.resolve(LOG).resolve(board));
             Files.move(older.resolve(board), dir.resolve(LOG).resolve(board));
         }
+
+        assertTrimmedOnlyAfterAPermit(AUDIT.toString());
+    }
+
+    @Test
+    void aCopyThatTakesALogsPlaceNeedsANewPermit() throws IOException {
+        shipments.handOff(8);
+        Path older = Volumes.copy(dir.resolve(LOG), dir.resolve("older"));
+        ofAnotherCatalog().join(1, 4);
+        Disk.deleteTree(dir.resolve(LOG));
+        Volumes.copy(older, dir.resolve(LOG));
+
+        assertTrimmedOnlyAfterAPermit("put back");
+    }
+
+    @Test
+    void soDoesALogOfWhichOnlyTheFilesThatDifferArePutBack() throws IOException {
+        shipments.handOff(8);
+        Path log = dir.resolve(LOG);
+        Path older = Volumes.copy(log, dir.resolve("older"));
+        ofAnotherCatalog().join(1, 4);
+        putBackTheDifferences(older);
+
+        assertTrimmedOnlyAfterAPermit("put back");
+    }
+
+    /** Links keep each file as it is, as a volume's snapshot does. */
+    @Test
+    void aCollectorRemembersAnotherCatalogsTableThatASnapshotForgets() throws IOException {
+        shipments.handOff(8);
+        Path log = dir.resolve(LOG);
+        Path snapshot = dir.resolve("snapshot");
+        for (Path file : Volumes.filesIn(log, "")) {
+            Path link = snapshot.resolve(log.relativize(file));
+            Files.createDirectories(link.getParent());
+            Files.createLink(link, file);
+        }
+        ofAnotherCatalog().join(1, 4);
+        collect(shipments.stores());
+        putBackTheDifferences(snapshot);
+
+        assertTrimmedOnlyAfterAPermit(AUDIT.toString());
+    }
+
+    @Test
+    void neitherATableThatHasLeftNorNewPermissionsStopTheTrimming() throws IOException {
+        shipments.handOff(8);
+        LogStore other = ofAnotherCatalog();
+        other.join(1, 4);
+        collect(shipments.stores());
+        other.holds().release(AUDIT, 2);
+        for (Path file : Volumes.filesIn(dir.resolve(LOG), "")) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+        }
         awaitHorizon();
 
-        assertThat(collect(shipments.stores())).singleElement().asString().contains(AUDIT.toString(), "table trim");
+        assertThat(collect(shipments.stores())).isEmpty();
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    private void putBackTheDifferences(Path older) throws IOException {
+        Path log = dir.resolve(LOG);
+        for (Path file : Volumes.filesIn(log, "")) {
+            if (!Files.deleteIfExists(older.resolve(log.relativize(file)))) {
+                Files.delete(file);
+            }
+        }
+        for (Path file : Volumes.filesIn(older, "")) {
+            Files.move(file, log.resolve(older.relativize(file)));
+        }
+    }
+
+    private void assertTrimmedOnlyAfterAPermit(String reason) {
+        awaitHorizon();
+        assertThat(collect(shipments.stores())).singleElement().asString().contains(reason, "table trim");
         assertThat(isTrimmed()).isFalse();
 
         Trimming.permit(shipments.context("operator"), LOG, holders -> true);
         collect(shipments.stores());
         assertThat(isTrimmed()).isTrue();
+    }
+
+    private LogStore ofAnotherCatalog() {
+        Retention.Departed source = new Retention.Departed(
+                1, 0, 1, LOG, SourceKind.LOG, dir.resolve(LOG).toString());
+        return (LogStore) shipments.stores().open(CatalogId.random(), AUDIT, source);
     }
 
     @Test

@@ -150,8 +150,9 @@ class StoppedCollectorIT {
         }
         try (Stream<Path> notes = Files.list(dir.resolve(LOG).resolve("holds"))) {
             assertThat(notes.map(note -> note.getFileName().toString().replaceFirst("-[-0-9a-f]{36}.json", "")))
-                    .as("the permit is the log's, and serves its next table")
-                    .containsExactlyInAnyOrder("takeover-question", "takeover-permit");
+                    .as("the permit and the watermark are the log's, and serve its next table")
+                    .containsExactlyInAnyOrder(
+                            "takeover-question", "takeover-permit", "places-watermark-blank", "places-watermark-file");
         }
     }
 

@@ -13,11 +13,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.hold.Board;
-import io.fedcat.stores.hold.FormerLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +29,15 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
     private static final Duration CLAIM_TTL = Duration.ofSeconds(10);
 
     Outcome<Receipt.Committed> unchecked() {
-        return edit(table -> new RelocateSource(name, table.schema().id(), source, location));
+        return edit(table -> {
+            try {
+                arrive(table);
+            } catch (StoreException outOfReach) {
+                // The table's publisher takes the hold, and whoever goes on reading the old location is told of the one
+                // there.
+            }
+            return new RelocateSource(name, table.schema().id(), source, location);
+        });
     }
 
     /**
@@ -66,25 +71,13 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
             try (Stores stores = new Stores()) {
                 stores.ownLocations().require(table, table.source(source).at(location));
             }
-            Change relocation = change.apply(table);
-            noteFormerLocation(table);
-            return relocation;
+            return change.apply(table);
         });
     }
 
-    private void noteFormerLocation(Table table) {
-        Source old = table.source(source);
-        if (old.kind() == SourceKind.LOG
-                && new Location(old.location()).isLocal()
-                && new Location(location).isLocal()) {
-            try (Stores stores = new Stores()) {
-                Board ofTheCopy = stores.log(table, old.at(location)).noticeBoard();
-                if (!ofTheCopy.read().isEmpty()) {
-                    new FormerLocation(table.catalogId(), name, table.schema().id(), old.location()).postOn(ofTheCopy);
-                }
-            } catch (StoreException outOfReach) {
-                // Whoever goes on reading the old location is then told of the hold.
-            }
+    private void arrive(Table table) {
+        try (Stores stores = new Stores()) {
+            new LogArrival(editor.catalog(), stores, table, table.source(source), location).prepare();
         }
     }
 
@@ -103,6 +96,7 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
                 identity = Stores.mark(relocated.kind(), location).orElse(null);
             }
         }
+        arrive(table);
         return new RelocateSource(name, table.schema().id(), source, location, relocated.bounds(), identity);
     }
 

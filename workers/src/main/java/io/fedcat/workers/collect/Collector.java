@@ -21,6 +21,7 @@ import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.ForeignReaders;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -132,6 +133,13 @@ public final class Collector extends Worker {
     private void tendWhilePaused(Table table, Retention retention) {
         if (Survey.of(context, table, retention).filter(Survey::confirm).isPresent()) {
             collectCacheAndKeepRoom(table, retention);
+            try {
+                table.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.LOG)
+                        .forEach(log -> checkForeignReaders(table, log));
+            } catch (StoreException e) {
+                context.reportFailure(e);
+            }
         }
     }
 
@@ -235,16 +243,23 @@ public final class Collector extends Worker {
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
 
+        Optional<String> forgotten = checkForeignReaders(table, source);
         long bytes = log.collect(believed, published);
         collected.add(source.name());
-        stranded.releaseAtFormerLocations(log, source.name(), source.location(), retention);
+        stranded.releaseAtFormerLocations(
+                log, source.name(), source.location(), table.schema().id(), retention);
+        List<String> withheld = log.withheld(believed);
         reportWithheld(
                 source.name(),
                 Stream.concat(
-                                log.withheld(believed).stream(),
+                                forgotten.isPresent() && !withheld.isEmpty() ? forgotten.stream() : withheld.stream(),
                                 stranded.describe(log, source, start, retention).stream())
                         .toList());
         return bytes;
+    }
+
+    private Optional<String> checkForeignReaders(Table table, Source log) {
+        return Trimming.foreignReaders(context, table, log).flatMap(ForeignReaders::check);
     }
 
     /** A source that is attached again gets new fields for all columns. */
@@ -325,7 +340,7 @@ public final class Collector extends Worker {
         living.ifPresent(table -> copies.keepUncopied(table, source, store, retention));
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
-            stranded.releaseAtFormerLocations(log, source.source(), source.location(), retention);
+            stranded.releaseAtFormerLocations(log, source.source(), source.location(), source.version(), retention);
             if (!isTableRetained(source, retention)) {
                 log.forgetCheckedForCopies(source.version());
             }

@@ -37,36 +37,40 @@ final class StrandedHolds {
         this.context = context;
     }
 
-    /** Ends this table's holds at a log's former locations, once no pinned cut reads those. */
-    void releaseAtFormerLocations(LogStore log, String source, String location, Retention retention) {
+    /**
+     * Ends this table's holds at a log's former locations, once no pinned cut reads those.
+     *
+     * @param leftBy the id of a schema that has none of them. A hold from then on is that of a relocation which leads back.
+     */
+    void releaseAtFormerLocations(LogStore log, String source, String location, long leftBy, Retention retention) {
         if (!new Location(location).isLocal()) {
             return;
         }
-        FormerLocation.on(log.board(), retention.catalogId(), context.table()).forEach((name, former) -> {
-            if (former.schemaId() >= retention.horizon()
-                    || has(retention, former.location())
-                    || !log.kept().isEmpty()) {
-                return;
-            }
-            try {
-                LogStore old = open(source, former.location(), retention);
-                // Otherwise both locations lead to one log.
-                if (!old.board().read().containsKey(name)) {
-                    if (old.board().read().isEmpty() || isReadByAnotherSource(source, retention)) {
+        String place = Retention.Sharer.placeOf(location, context.table());
+        FormerLocation.on(log.board(), retention.catalogId(), context.table(), place)
+                .forEach((name, former) -> {
+                    if (former.schemaId() >= retention.horizon()
+                            || has(retention, former.location())
+                            || !log.kept().isEmpty()) {
                         return;
                     }
-                    old.discardKept(former.schemaId());
-                    old.holds()
-                            .releaseForACopy(
-                                    context.table(),
-                                    retention.version(),
-                                    List.of(Retention.Sharer.placeOf(location, context.table())));
-                }
-                log.board().remove(List.of(name));
-            } catch (StoreException perhapsRetired) {
-                // The note stays for a collector that can reach it. Whoever still reads that log is told of the hold.
-            }
-        });
+                    try {
+                        LogStore old = open(source, former.location(), retention);
+                        // Otherwise both locations lead to one log.
+                        if (!old.board().read().containsKey(name)) {
+                            if (old.board().read().isEmpty() || isReadByAnotherSource(source, retention)) {
+                                return;
+                            }
+                            old.discardKept(former.schemaId());
+                            old.holds().releaseForACopy(context.table(), leftBy - 1, List.of(place));
+                            former.settleOn(log.board(), place);
+                        }
+                        log.board().remove(List.of(name));
+                    } catch (StoreException perhapsRetired) {
+                        // The note stays for a collector that can reach it. Whoever still reads that log is told of the
+                        // hold.
+                    }
+                });
     }
 
     /** Says, for people, which other tables of the catalog hold a log back without having it. */

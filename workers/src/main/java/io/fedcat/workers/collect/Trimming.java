@@ -3,13 +3,19 @@ package io.fedcat.workers.collect;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.hold.ForeignReaders;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Joining;
+import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,7 +33,23 @@ public final class Trimming {
         Table table = new TableClient(context).table();
         Source log = table.source(source);
         Joining.join(context, table, log);
-        return context.stores().log(table, log).permitTrimming(areAll);
+        BooleanSupplier permit = () -> context.stores().log(table, log).permitTrimming(areAll);
+        return foreignReaders(context, table, log)
+                .map(readers -> readers.giveUpIf(permit))
+                .orElseGet(permit::getAsBoolean);
+    }
+
+    /** They are kept where the log's rows go. It is empty for a table that has taken no record, or has no such store. */
+    static Optional<ForeignReaders> foreignReaders(WorkerContext context, Table table, Source log) {
+        return Stream.concat(
+                        ConfirmedRows.ownFileStores(table).stream(),
+                        table.sources().stream().filter(rows -> rows.kind() == SourceKind.ROWS && !rows.isUnwritten()))
+                .findFirst()
+                .filter(home -> !log.isUnwritten())
+                .map(home -> new ForeignReaders(
+                        context.stores().log(table, log).holds(),
+                        Tenancy.of(table, log),
+                        context.stores().open(table, home).noticeBoard()));
     }
 
     /**

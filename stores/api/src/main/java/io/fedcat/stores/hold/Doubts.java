@@ -61,7 +61,8 @@ record Doubts(Notes notes, Roster roster, Readers readers, CatalogId catalogId) 
                 ? Optional.empty()
                 : Optional.of(
                         ("no lane is trimmed until somebody confirms that every table that reads the log has a hold on it."
-                                        + " That is needed once for a new topic, and again if the holds are lost or put back: fedcat table trim %s %s")
+                                        + " That is needed once for a new topic, and again if the holds are lost or put back, alone or with the log."
+                                        + " Run 'fedcat publisher --once' for each table that reads it, in every catalog. Then: fedcat table trim %s %s")
                                 .formatted(table, source));
     }
 
@@ -92,11 +93,6 @@ record Doubts(Notes notes, Roster roster, Readers readers, CatalogId catalogId) 
 
     /** If the log's own records remember a table that both boards have forgotten. */
     Optional<String> forgottenReader(TableName table, String source) {
-        return readers.withoutHold(notes).values().stream()
-                .findFirst()
-                .map(reader ->
-                        ("no lane is trimmed, because the log's holds are from before %s of the catalog %s began to read it."
-                                        + " Run 'fedcat publisher --once' for each table that reads it, in every catalog. Then: fedcat table trim %s %s")
-                                .formatted(reader.table(), reader.catalogId(), table, source));
+        return readers.doubt(table, source);
     }
 }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.hold;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.TableName;
 import java.util.Map;
@@ -15,16 +16,24 @@ import java.util.UUID;
 public record FormerLocation(CatalogId catalogId, TableName table, long schemaId, String location) {
     private static final String PREFIX = Board.PLACES_PREFIX + "former-";
 
+    /** Takes its place once the hold has ended. It goes on with the place at which that log believes the table to be. */
+    private static final String SETTLED = Board.PLACES_PREFIX + "settled-";
+
     /** It must come before the relocation is saved. */
     public void postOn(Board ofTheCopy) {
         ofTheCopy.post(PREFIX + UUID.randomUUID(), Json.write(this));
     }
 
-    /** By their names. */
-    public static Map<String, FormerLocation> on(Board board, CatalogId catalogId, TableName table) {
+    /** Notes that the former location has been told of the table's {@linkplain Retention.Sharer#placeOf place}. */
+    public void settleOn(Board ofTheCopy, String place) {
+        ofTheCopy.post(SETTLED + place + "-" + UUID.randomUUID(), Json.write(this));
+    }
+
+    /** By their names, those that have yet to be told that the table is at this place. */
+    public static Map<String, FormerLocation> on(Board board, CatalogId catalogId, TableName table, String place) {
         Map<String, FormerLocation> notes = new TreeMap<>();
         board.read().forEach((name, json) -> {
-            if (name.startsWith(PREFIX)) {
+            if (name.startsWith(PREFIX) || (name.startsWith(SETTLED) && !name.startsWith(SETTLED + place))) {
                 notes.put(name, Json.read(json, FormerLocation.class));
             }
         });

@@ -49,7 +49,7 @@ public final class Holds {
     public Holds(Board board, Board roster, Optional<Board> withRecords, CatalogId catalogId) {
         this.notes = new Notes(board);
         this.roster = new Roster(roster);
-        this.readers = new Readers(withRecords);
+        this.readers = new Readers(withRecords, "", notes, this.roster);
         this.permit = new TrimPermit(board);
         this.catalogId = catalogId;
     }
@@ -64,6 +64,10 @@ public final class Holds {
 
     Doubts doubts() {
         return new Doubts(notes, roster, readers, catalogId);
+    }
+
+    Readers readersOn(Board board, String prefix) {
+        return new Readers(Optional.of(board), prefix, notes, roster);
     }
 
     Notes notes() {
@@ -85,7 +89,7 @@ public final class Holds {
                 .isEmpty()) {
             notes.post(Note.of(catalogId, table, schemaId, LaneVector.EMPTY));
         }
-        readers.enterHolders(notes);
+        readers.update(any -> true);
         return floors().floor(lanes);
     }
 
@@ -109,7 +113,7 @@ public final class Holds {
      */
     public boolean permitTrimming(Predicate<List<Holder>> areAll) {
         List<String> lossMarks = new ArrayList<>();
-        Collection<Holder> absent = readers.withoutHold(notes).values();
+        Collection<Holder> absent = readers.forgotten().values();
         boolean granted = permit.ask(all -> {
             all.keySet().stream()
                     .filter(name -> name.startsWith(KeepMarks.LOSS_MARK))
@@ -118,9 +122,14 @@ public final class Holds {
         });
         if (granted) {
             keepMarks().removeKeepMarks(lossMarks);
-            absent.forEach(reader -> readers.removeUnlessHolding(reader, notes));
+            absent.forEach(readers::removeUnlessHolding);
         }
         return granted;
+    }
+
+    /** Stops all trimming until it is {@linkplain #permitTrimming permitted} again. */
+    public void withdrawPermit() {
+        permit.withdraw();
     }
 
     /** The tables, of any catalog, that hold a record below these positions. */
@@ -221,7 +230,7 @@ public final class Holds {
         notes.replace(
                 notes.read(note -> note.isCoveredBy(catalogId, table, version)),
                 new Note(catalogId, table, version, start, published.end(), published.revision()));
-        readers.enterHolders(notes);
+        readers.update(any -> true);
     }
 
     /** For each lane, the position below which a collector that has moved its hold to {@code start} may now trim. */
@@ -256,7 +265,7 @@ public final class Holds {
                             name -> Notes.isHoldOrFloor(name) || name.startsWith(RollCall.AWAITED),
                             note -> note.isCoveredBy(catalogId, table, version))
                     .keySet());
-            readers.removeUnlessHolding(new Holder(catalogId, table), notes);
+            readers.removeUnlessHolding(new Holder(catalogId, table));
         } finally {
             // Also if the board is lost, or its successor would wait for this hold for ever.
             roster.remove(catalogId, table, version);

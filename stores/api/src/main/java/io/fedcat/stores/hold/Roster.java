@@ -38,26 +38,42 @@ record Roster(Board board) {
      * @param since the lowest version that an entry may have to do in place of this one
      */
     void enter(Entry entry, long since) {
-        Map<String, Entry> own = read(other -> other.isOf(entry.catalogId(), entry.table()));
-        if (own.values().stream().noneMatch(other -> other.version() >= since)) {
+        Map<String, Entry> own =
+                read(name -> !name.startsWith(LOSS), other -> other.isOf(entry.catalogId(), entry.table()));
+        Map<String, Entry> leavings = new HashMap<>(own);
+        leavings.keySet().removeIf(name -> !name.startsWith(LEFT));
+        own.keySet().removeAll(leavings.keySet());
+        long listed = own.values().stream().mapToLong(Entry::version).max().orElse(-1);
+        if (listed < since) {
             board.post("table-" + UUID.randomUUID(), Json.write(entry));
             removeAll(own);
         }
+        // An earlier release would take the note of an earlier stay for this one's, and write none.
+        long stay = listed < since ? entry.version() : listed;
+        leavings.values().removeIf(left -> left.version() >= stay);
+        removeAll(leavings);
     }
 
     void remove(CatalogId catalog, TableName table, long version) {
         removeAll(read(entry -> entry.isOf(catalog, table) && entry.version() <= version));
     }
 
-    /** It must come before the hold is taken down. One note serves all tables of a name. */
+    /** It must come before the hold is taken down. */
     void noteLeaving(Entry entry) {
-        if (!hasLeft(entry.catalogId(), entry.table())) {
+        if (!hasLeft(entry)) {
             board.post(LEFT + UUID.randomUUID(), Json.write(entry));
         }
     }
 
     boolean hasLeft(CatalogId catalog, TableName table) {
-        return !read(name -> name.startsWith(LEFT), entry -> entry.isOf(catalog, table))
+        return hasLeft(new Entry(catalog, table, 0));
+    }
+
+    /** Whether the stay of this entry has ended. */
+    boolean hasLeft(Entry stay) {
+        return !read(
+                        name -> name.startsWith(LEFT),
+                        left -> left.isOf(stay.catalogId(), stay.table()) && left.version() >= stay.version())
                 .isEmpty();
     }
 

@@ -73,6 +73,11 @@ record TrimPermit(Board board) {
         return granted;
     }
 
+    /** For a board that turns out to be older than it was. */
+    void withdraw() {
+        placesIn(board.read()).keySet().forEach(id -> board.remove(List.of(ANSWER + id, QUESTION + id)));
+    }
+
     /** By the id of each whole permit. */
     private static Map<String, Long> placesIn(Map<String, byte[]> notes) {
         Map<String, Long> places = new TreeMap<>();

@@ -57,7 +57,7 @@ record DirectoryBoard(Path directory, LongSupplier placeOfLog) implements Board 
             Disk.createDirectories(directory);
             Path draft = DiskFiles.write(directory.resolve(name + ".draft"), note);
             Disk.sync(draft);
-            DiskFiles.move(draft, directory.resolve(name + SUFFIX));
+            DiskFiles.move(draft, fileOf(name));
             Disk.sync(directory);
         } catch (IOException e) {
             throw new StoreException("could not write a hold in " + directory, e);
@@ -68,11 +68,15 @@ record DirectoryBoard(Path directory, LongSupplier placeOfLog) implements Board 
     public void remove(Collection<String> names) {
         try {
             for (String name : names) {
-                DiskFiles.deleteIfExists(directory.resolve(name + SUFFIX));
+                DiskFiles.deleteIfExists(fileOf(name));
             }
         } catch (IOException e) {
             throw new StoreException("could not delete a hold in " + directory, e);
         }
+    }
+
+    Path fileOf(String name) {
+        return directory.resolve(name + SUFFIX);
     }
 
     private List<Path> list() throws IOException {

@@ -47,7 +47,8 @@ final class LocalLog implements LogStore {
     private final Tenancy tenancy;
     private final Path directory;
     private final long segmentBytes;
-    private final Board board;
+    private final DirectoryBoard board;
+    private final Watermark watermark;
     private final Holds holds;
     private final CopyProofs proofs;
     private final IdentityFile identityFile;
@@ -69,6 +70,7 @@ final class LocalLog implements LogStore {
                 new DirectoryBoard(directory.resolve("roster")),
                 Optional.of(new DirectoryBoard(directory.resolve("lane-0").resolve("readers"))),
                 tenancy.catalogId());
+        this.watermark = new Watermark(board, tenancy.location(), holds::withdrawPermit);
         this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
 
@@ -77,6 +79,11 @@ final class LocalLog implements LogStore {
         requireSameLog();
         identityFile.create();
         keepAllIfBlank(schemaId);
+        if (holds.isHeldBy(tenancy.table())) {
+            watermark.check();
+        } else {
+            watermark.checkAndRenew();
+        }
         holds.floors().lowerOutdatedFloors(this::hasLost);
         LaneVector floor = holds.take(tenancy.table(), schemaId, count);
         noteHold();
@@ -93,6 +100,7 @@ final class LocalLog implements LogStore {
     @Override
     public boolean permitTrimming(Predicate<List<Holder>> areAll) {
         requireSameLog();
+        watermark.check();
         return holds.permitTrimming(areAll);
     }
 
@@ -315,6 +323,7 @@ final class LocalLog implements LogStore {
             }
             holds.move(tenancy.table(), retention.version(), start, published);
             noteHold();
+            watermark.check();
             LaneVector limit = trimLimit(retention).below();
             LaneVector unheld = firstPositions(limit.size()).hasReached(limit)
                     ? LaneVector.EMPTY
