@@ -133,6 +133,7 @@ public final class CachedCatalog implements CatalogView {
                 clock.retentionMs(),
                 Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
                         .map(this::get)
+                        .map(Table::decodedAnew)
                         .toList());
     }
 

@@ -4,6 +4,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.delta.TableDelta;
+import io.fedcat.model.table.CheckedTable;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a {@link CachedCatalog} knows under one name: the table, or that there is no such table, or that the table is too
  * large to be sent to a read replica.
  */
-public record CachedTable(@Nullable Table table, boolean oversized) {
+public final class CachedTable {
     /** A table must fit in one message between nodes. */
     private static final int MAX_ENCODED_BYTES = 12 << 20;
 
@@ -21,6 +22,22 @@ public record CachedTable(@Nullable Table table, boolean oversized) {
     private static final int ABSENT = 0;
     private static final int OVERSIZED = 1;
     private static final int PRESENT = 2;
+
+    private final @Nullable CheckedTable checked;
+    private final boolean oversized;
+
+    public CachedTable(@Nullable Table table, boolean oversized) {
+        this.checked = table == null ? null : new CheckedTable(table);
+        this.oversized = oversized;
+    }
+
+    public @Nullable Table table() {
+        return checked == null ? null : checked.get();
+    }
+
+    public boolean oversized() {
+        return oversized;
+    }
 
     /** Writes what the catalog has under that name. */
     public static void write(ByteWriter out, Catalog catalog, TableName name) {
@@ -45,6 +62,7 @@ public record CachedTable(@Nullable Table table, boolean oversized) {
 
     /** Roughly the memory that keeping it takes. */
     public long estimatedBytes() {
+        Table table = table();
         return NAME_AND_INDEX_BYTES + (table == null ? 0 : Lineage.bytesOf(table));
     }
 }

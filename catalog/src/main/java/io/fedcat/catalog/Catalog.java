@@ -463,6 +463,7 @@ public final class Catalog implements CatalogView {
                 pinnedForMs,
                 Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
                         .map(lookUp)
+                        .map(Table::decodedAnew)
                         .toList());
     }
 

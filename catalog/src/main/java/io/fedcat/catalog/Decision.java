@@ -13,6 +13,7 @@ import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.DamagedMemory;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.AcquireClaim;
@@ -53,7 +54,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
             return decision;
         } catch (CatalogException refusal) {
             return refused(state, refusal.problem());
-        } catch (BrokenInvariant broken) {
+        } catch (BrokenInvariant | DamagedMemory broken) {
             throw broken;
         } catch (RuntimeException bug) {
             // Every replica meets the same bug at the same entry, and would meet it again on each restart. Only the

@@ -5,6 +5,7 @@ import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.CheckedBytes;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
@@ -39,7 +40,7 @@ public final class Versions {
     private final TreePMap<Long, Chunk> chunks;
 
     /** The entries after the last chunk, too few to make another, newest first. */
-    private final ConsPStack<byte[]> loose;
+    private final ConsPStack<CheckedBytes> loose;
 
     private final int looseBytes;
     private final long last;
@@ -48,7 +49,7 @@ public final class Versions {
     private Versions(
             TreePMap<Long, Segment> sealed,
             TreePMap<Long, Chunk> chunks,
-            ConsPStack<byte[]> loose,
+            ConsPStack<CheckedBytes> loose,
             int looseBytes,
             long last,
             HistoryArchive archive) {
@@ -96,7 +97,8 @@ public final class Versions {
 
     /** Adds the entry of the next version. */
     public Versions plus(byte[] entry) {
-        Versions more = new Versions(sealed, chunks, loose.plus(entry), looseBytes + entry.length, last + 1, archive);
+        Versions more = new Versions(
+                sealed, chunks, loose.plus(new CheckedBytes(entry)), looseBytes + entry.length, last + 1, archive);
         if (more.looseBytes >= CHUNK_BYTES) {
             return more.packed().sealAt(MAX_SEGMENT_BYTES);
         }
@@ -176,7 +178,7 @@ public final class Versions {
     /** The entry of a version up to {@link #last}, for a walk through that table's commits. It may block on the archive. */
     public VersionEntry entry(long version, TableName table) {
         if (version >= firstLoose()) {
-            return new VersionEntry(version, loose.get((int) (last - version)));
+            return new VersionEntry(version, loose.get((int) (last - version)).get());
         }
         Map.Entry<Long, Chunk> found = chunks.ceilingEntry(version);
         long index = found == null ? -1 : found.getValue().size() - 1 - (found.getKey() - version);
@@ -215,7 +217,8 @@ public final class Versions {
     }
 
     private List<byte[]> oldestLooseFirst() {
-        List<byte[]> reversed = new ArrayList<>(loose);
+        List<byte[]> reversed =
+                new ArrayList<>(loose.stream().map(CheckedBytes::get).toList());
         Collections.reverse(reversed);
         return reversed;
     }

@@ -6,6 +6,8 @@ import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.MemorySum;
+import io.fedcat.model.error.DamagedMemory;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.retention.Pin;
 import java.io.IOException;
@@ -31,19 +33,28 @@ public final class Pins {
     private final TreePSet<Pin> byExpiry;
     private final TreePSet<Pin> byVersion;
     private final TreePMap<String, Integer> countByPrincipal;
-    private final TreePMap<String, Long> deadlines;
+    private final TreePMap<String, Terms> terms;
     private final Shares charges;
     private final long lastToken;
+
+    /** What is kept beside a pin. */
+    private record Terms(long deadlineMs, long checksum) {
+        static Terms of(Pin pin, long deadlineMs) {
+            long numbers = pin.version() ^ pin.expiresAtMs() ^ pin.token() ^ deadlineMs;
+            long named = MemorySum.add(MemorySum.add(numbers, pin.name()), pin.holder());
+            return new Terms(deadlineMs, MemorySum.add(named, pin.principal()));
+        }
+    }
 
     private Pins(
             TreePMap<String, Pin> byName,
             TreePSet<Pin> byExpiry,
             TreePSet<Pin> byVersion,
             TreePMap<String, Integer> countByPrincipal,
-            TreePMap<String, Long> deadlines,
+            TreePMap<String, Terms> terms,
             Shares charges,
             long lastToken) {
-        this.deadlines = deadlines;
+        this.terms = terms;
         this.charges = charges;
         this.lastToken = lastToken;
         this.countByPrincipal = countByPrincipal;
@@ -79,12 +90,19 @@ public final class Pins {
                     "expected the name of a live pin; found '%.200s', which expired, was released or was never taken",
                     name);
         }
+        return intact(pin);
+    }
+
+    private Pin intact(Pin pin) {
+        if (!Terms.of(pin, deadlineOf(pin)).equals(terms.get(pin.name()))) {
+            throw new DamagedMemory("a pin");
+        }
         return pin;
     }
 
     /** In the order of their names. */
     public List<Pin> all() {
-        return List.copyOf(byName.values());
+        return byName.values().stream().map(this::intact).toList();
     }
 
     public int countOf(String principal) {
@@ -109,7 +127,8 @@ public final class Pins {
     }
 
     private long deadlineOf(Pin pin) {
-        return deadlines.getOrDefault(pin.name(), NO_DEADLINE);
+        Terms kept = terms.get(pin.name());
+        return kept == null ? NO_DEADLINE : kept.deadlineMs;
     }
 
     /** For each pinned version, when the last pin of it or of an earlier version expires. */
@@ -125,7 +144,7 @@ public final class Pins {
 
     /** The lowest pinned version, or {@link Long#MAX_VALUE}. */
     public long oldestVersion() {
-        return byVersion.isEmpty() ? Long.MAX_VALUE : byVersion.first().version();
+        return byVersion.isEmpty() ? Long.MAX_VALUE : intact(byVersion.first()).version();
     }
 
     /** Whether one of these keeps all the history that this pin would, for as long. */
@@ -159,7 +178,7 @@ public final class Pins {
                 byExpiry.plus(pin),
                 byVersion.plus(pin),
                 counting(pin, 1),
-                deadlines.plus(pin.name(), deadlineMs),
+                terms.plus(pin.name(), Terms.of(pin, deadlineMs)),
                 charging(pin, 1),
                 Math.max(lastToken, pin.token()));
     }
@@ -171,7 +190,7 @@ public final class Pins {
                 byExpiry.minus(pin),
                 byVersion.minus(pin),
                 counting(pin, -1),
-                deadlines.minus(pin.name()),
+                terms.minus(pin.name()),
                 charging(pin, -1),
                 lastToken);
     }
@@ -201,7 +220,7 @@ public final class Pins {
 
     public void write(FrameWriter out) throws IOException {
         out.item().number(lastToken);
-        out.items(byName.values(), (item, pin) -> Values.writePin(item.number(deadlineOf(pin)), pin));
+        out.items(all(), (item, pin) -> Values.writePin(item.number(deadlineOf(pin)), pin));
     }
 
     public static Pins read(FrameReader in) throws IOException {

@@ -5,14 +5,14 @@ import io.fedcat.model.table.TableName;
 import org.jspecify.annotations.Nullable;
 
 /** A table in any of the forms in which the heap keeps it. The form changes no answer, charge or history. */
-sealed interface KeptTable extends FoundTable permits TableState, PackedTable, PublishedTable {
+sealed interface KeptTable extends FoundTable permits UnpackedTable, PackedTable, PublishedTable {
     TableState unpacked();
 
     /** Without what only the rules need. */
     @Override
     Table table();
 
-    /** The same table as a {@link PackedTable} if it {@link #isPacked}, and otherwise as a {@link TableState}. */
+    /** The same table as a {@link PackedTable} if it {@link #isPacked}, and otherwise as an {@link UnpackedTable}. */
     default KeptTable whole() {
         return this;
     }

@@ -64,8 +64,9 @@ record LiveTables(
             return new LiveTables(
                     byName.plus(name, PackedTable.ifSmall(after, level)), names.plus(name), users, sweptTo);
         }
-        KeptTable kept =
-                get(name).beforePublishes() instanceof PackedTable packed ? packed.followedBy(after, level) : after;
+        KeptTable kept = get(name).beforePublishes() instanceof PackedTable packed
+                ? packed.followedBy(after, level)
+                : new UnpackedTable(after);
         return new LiveTables(byName.plus(name, kept), names, users, sweptTo);
     }
 

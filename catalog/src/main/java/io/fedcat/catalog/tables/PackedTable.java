@@ -1,10 +1,10 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.error.BrokenInvariant;
-import io.fedcat.catalog.error.DamagedMemory;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.LaneBounds;
@@ -14,7 +14,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * A small, quiet table as the bytes that a snapshot has for it. Most tables of a large catalog are such. It takes a third of the
@@ -43,7 +42,9 @@ public final class PackedTable implements KeptTable, PackedCut {
     private final int tableLength;
 
     /** Such a table may lie in memory for months, so whoever uses its bytes checks them first. */
-    private final int checksum;
+    private final long checksum;
+
+    private final int changedAtSum;
 
     private PackedTable(
             TableName name, FormatLevel level, int commits, List<Integer> logHashes, int tableLength, byte[] bytes) {
@@ -61,7 +62,7 @@ public final class PackedTable implements KeptTable, PackedCut {
         this.bytes = room.array();
         this.offset = room.offset();
         this.length = length;
-        this.checksum = checksumOf(bytes, offset, length);
+
         ByteReader head = reader();
         head.number();
         this.id = head.number();
@@ -72,16 +73,18 @@ public final class PackedTable implements KeptTable, PackedCut {
         this.commits = commits;
         this.logHashes = logHashes;
         this.tableLength = tableLength;
+        this.changedAtSum = Long.hashCode(changedAt);
+        this.checksum = checksum();
     }
 
     /** The form for a table that is new, or has been idle. */
     static KeptTable ifSmall(TableState state, FormatLevel level) {
-        return isSmall(state) ? of(state, level, 0) : state;
+        return isSmall(state) ? of(state, level, 0) : new UnpackedTable(state);
     }
 
     /** The form for this table as a commit has left it. */
     KeptTable followedBy(TableState next, FormatLevel newLevel) {
-        return commits < QUIET_COMMITS && isSmall(next) ? of(next, newLevel, commits + 1) : next;
+        return commits < QUIET_COMMITS && isSmall(next) ? of(next, newLevel, commits + 1) : new UnpackedTable(next);
     }
 
     /** It goes by what unpacking would build, since thousands of lanes may take a few bytes. */
@@ -164,6 +167,7 @@ public final class PackedTable implements KeptTable, PackedCut {
 
     @Override
     public long changedAt() {
+        MemorySum.require(changedAtSum, Long.hashCode(changedAt), name);
         return changedAt;
     }
 
@@ -220,7 +224,7 @@ public final class PackedTable implements KeptTable, PackedCut {
         Slabs.Room room = length <= MOST_BYTES ? slabs.take(length) : new Slabs.Room(new byte[length], 0);
         in.copyTo(room.array(), room.offset(), length);
         PackedTable packed = new PackedTable(name, in.level(), 0, logHashes, tableLength, room, length);
-        return in.flag() ? packed : packed.unpacked();
+        return in.flag() ? packed : new UnpackedTable(packed.unpacked());
     }
 
     /** A slab stays while any of its tables does, so the sweep moves them out. */
@@ -240,15 +244,12 @@ public final class PackedTable implements KeptTable, PackedCut {
     }
 
     private void requireIntact() {
-        if (checksumOf(bytes, offset, length) != checksum) {
-            throw new DamagedMemory(name);
-        }
+        MemorySum.require(checksum, checksum(), name);
     }
 
-    private static int checksumOf(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
+    private long checksum() {
+        long numbers = MemorySum.of(bytes, offset, length) ^ id ^ schemaId ^ tableLength;
+        return MemorySum.add(MemorySum.add(numbers, name.namespace()), name.name());
     }
 
     private ByteReader reader() {

@@ -2,6 +2,7 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.report.ProgressList;
 import java.util.List;
 import org.pcollections.TreePMap;
@@ -11,12 +12,21 @@ public record Progress(TreePMap<String, Entry> notes, Finishes finishes) {
     public static final Progress NONE = new Progress(TreePMap.empty(), Finishes.NONE);
 
     /** @param setAtMs by the catalog clock */
-    public record Entry(long tag, long setAtMs, String text) {}
+    public record Entry(long tag, long setAtMs, String text, long checksum) {
+        public Entry(long tag, long setAtMs, String text) {
+            this(tag, setAtMs, text, MemorySum.add(tag ^ setAtMs, text));
+        }
+
+        private Entry intact() {
+            MemorySum.require(checksum, MemorySum.add(tag ^ setAtMs, text), "a note of progress");
+            return this;
+        }
+    }
 
     /** It is 0 if there is no such note. */
     public long tagOf(String id) {
         Entry entry = notes.get(id);
-        return entry == null ? 0 : entry.tag();
+        return entry == null ? 0 : entry.intact().tag();
     }
 
     public Progress plus(String id, Entry entry) {
@@ -36,7 +46,7 @@ public record Progress(TreePMap<String, Entry> notes, Finishes finishes) {
         return notes.entrySet().stream()
                 .map(each -> new ProgressList.Entry(
                         each.getKey(),
-                        each.getValue().tag(),
+                        each.getValue().intact().tag(),
                         clockMs - each.getValue().setAtMs(),
                         each.getValue().text()))
                 .toList();
@@ -45,8 +55,10 @@ public record Progress(TreePMap<String, Entry> notes, Finishes finishes) {
     void write(ByteWriter out) {
         finishes.write(out);
         out.number(notes.size());
-        notes.forEach((id, entry) ->
-                out.text(id).number(entry.tag()).number(entry.setAtMs()).text(entry.text()));
+        notes.forEach((id, entry) -> out.text(id)
+                .number(entry.intact().tag())
+                .number(entry.setAtMs())
+                .text(entry.text()));
     }
 
     static Progress read(ByteReader in) {

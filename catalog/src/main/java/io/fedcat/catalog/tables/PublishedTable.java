@@ -3,6 +3,7 @@ package io.fedcat.catalog.tables;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.Field;
@@ -46,6 +47,11 @@ public final class PublishedTable implements KeptTable, PackedCut {
     private final LaneVector revision;
     private final @Nullable String identity;
 
+    /** Of what no publish changes. The vectors have their own. */
+    private final long checksum;
+
+    private final int changedAtSum;
+
     private PublishedTable(
             KeptTable base,
             TableName name,
@@ -56,6 +62,32 @@ public final class PublishedTable implements KeptTable, PackedCut {
             int bytesBefore,
             int bytesAfter,
             LaneBounds bounds) {
+        this(
+                base,
+                name,
+                id,
+                changedAt,
+                index,
+                source,
+                bytesBefore,
+                bytesAfter,
+                bounds,
+                sumOf(id, index, bytesBefore, bytesAfter, bounds.identity()));
+    }
+
+    private PublishedTable(
+            KeptTable base,
+            TableName name,
+            long id,
+            long changedAt,
+            int index,
+            String source,
+            int bytesBefore,
+            int bytesAfter,
+            LaneBounds bounds,
+            long checksum) {
+        this.checksum = checksum;
+        this.changedAtSum = Long.hashCode(changedAt);
         this.base = base;
         this.name = name;
         this.id = id;
@@ -70,6 +102,10 @@ public final class PublishedTable implements KeptTable, PackedCut {
         this.identity = bounds.identity();
     }
 
+    private static long sumOf(long id, int index, int bytesBefore, int bytesAfter, @Nullable String identity) {
+        return MemorySum.add(id ^ index ^ bytesBefore ^ bytesAfter, identity);
+    }
+
     /** The same table in this form, or null if a publish to that source, at that version, needs all of it. */
     static @Nullable PublishedTable of(KeptTable kept, String source, long version) {
         if (kept instanceof PublishedTable same) {
@@ -77,7 +113,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
                 return null;
             }
             return same.isPacked() && version - same.changedAt < BUSY_WITHIN
-                    ? of(same.unpacked(), source, version)
+                    ? of(new UnpackedTable(same.unpacked()), source, version)
                     : same;
         }
         Table table = kept.table();
@@ -108,7 +144,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
 
     /** The log, with only its name and its bounds. */
     public Source log() {
-        return new Source(source, SourceKind.LOG, "", 0, NO_FIELDS, bounds());
+        return new Source(source, SourceKind.LOG, "", 0, NO_FIELDS, new LaneBounds(start, end, revision, identity));
     }
 
     /** The log's place among the table's sources. */
@@ -118,7 +154,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
 
     /** @param bounds with the same start and identity */
     public PublishedTable with(LaneBounds bounds, long version) {
-        return new PublishedTable(base, name, id, version, index, source, bytesBefore, bytesAfter, bounds);
+        return new PublishedTable(base, name, id, version, index, source, bytesBefore, bytesAfter, bounds, checksum);
     }
 
     PublishedTable on(PackedTable equalBase) {
@@ -127,14 +163,22 @@ public final class PublishedTable implements KeptTable, PackedCut {
 
     @Override
     public TableState unpacked() {
-        return base instanceof TableState state ? state.with(table()) : whole().unpacked();
+        if (base instanceof PackedTable) {
+            return whole().unpacked();
+        }
+        TableState state = base.unpacked();
+        return state.with(publishedOn(state.table()));
     }
 
     @Override
     public Table table() {
-        Table table = base.table();
+        return publishedOn(base.table());
+    }
+
+    private Table publishedOn(Table table) {
+        LaneBounds bounds = bounds();
         Source[] sources = table.sources().toArray(new Source[0]);
-        sources[index] = sources[index].with(bounds());
+        sources[index] = sources[index].with(bounds);
         return table.with(changedAt, table.schema(), List.of(sources));
     }
 
@@ -142,7 +186,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
     public KeptTable whole() {
         return base instanceof PackedTable packed
                 ? packed.with(changedAt, new PackedTable.Gap(bytesBefore, bytesAfter), bounds())
-                : unpacked();
+                : new UnpackedTable(unpacked());
     }
 
     @Override
@@ -177,6 +221,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
 
     @Override
     public long changedAt() {
+        MemorySum.require(changedAtSum, Long.hashCode(changedAt), name);
         return changedAt;
     }
 
@@ -198,7 +243,12 @@ public final class PublishedTable implements KeptTable, PackedCut {
         return end;
     }
 
+    /** Every use of the table but a publish passes through here. */
     public LaneBounds bounds() {
+        MemorySum.require(
+                checksum + changedAtSum,
+                sumOf(id, index, bytesBefore, bytesAfter, identity) + Long.hashCode(changedAt),
+                name);
         return new LaneBounds(start, end, revision, identity);
     }
 
@@ -217,7 +267,7 @@ public final class PublishedTable implements KeptTable, PackedCut {
         int after = in.upTo(Integer.MAX_VALUE);
         boolean packed = before > 0 && stored.isPacked();
         return new PublishedTable(
-                packed ? stored : stored.unpacked(),
+                packed ? stored : new UnpackedTable(stored.unpacked()),
                 stored.name(),
                 stored.id(),
                 changedAt,

@@ -43,8 +43,7 @@ public record TableState(
         Progress progress,
         Tally tally,
         TreePMap<String, Long> attachedAt,
-        RetiredKeys retiredKeys)
-        implements KeptTable {
+        RetiredKeys retiredKeys) {
     private static final long LANE_BYTES = 3L * Long.BYTES;
 
     private static final int FEW = 32;
@@ -65,27 +64,18 @@ public record TableState(
                 RetiredKeys.NONE);
     }
 
-    @Override
-    public TableState unpacked() {
-        return this;
-    }
-
-    @Override
     public TableName name() {
         return table.name();
     }
 
-    @Override
     public long id() {
         return table.id();
     }
 
-    @Override
     public long changedAt() {
         return table.changedAt();
     }
 
-    @Override
     public long schemaId() {
         return table.schema().id();
     }

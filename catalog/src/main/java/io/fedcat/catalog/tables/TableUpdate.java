@@ -46,6 +46,6 @@ record TableUpdate(long id, long schemaId, int form, byte[] bytes) {
         }
         Table definition = TableDelta.withoutBounds(stored.table());
         TableState state = TableState.read(new ByteReader(bytes).at(level), definition);
-        return form == PACKED ? PackedTable.ifSmall(state, level) : state;
+        return form == PACKED ? PackedTable.ifSmall(state, level) : new UnpackedTable(state);
     }
 }

@@ -90,8 +90,8 @@ public final class Tables {
         found.replaceAll(KeptTable::beforePublishes);
         List<Table> tables = new ArrayList<>(found.size());
         for (int i = 0; i < found.size(); i++) {
-            if (found.get(i) instanceof TableState state) {
-                tables.add(state.table());
+            if (found.get(i) instanceof UnpackedTable table) {
+                tables.add(table.unchecked());
             }
         }
         return tables;
@@ -104,8 +104,8 @@ public final class Tables {
         for (int i = 0; i < found.size(); i++) {
             if (found.get(i) instanceof PublishedTable table) {
                 sum += table.start().size() + table.end().size();
-            } else if (found.get(i) instanceof TableState state) {
-                whole.accept(state.name());
+            } else if (found.get(i) instanceof UnpackedTable table) {
+                whole.accept(table.name());
             }
         }
         for (int i = 0; i < found.size(); i++) {

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Some neighbouring items of a {@link PackedList}, as bytes that are known to decode. */
@@ -27,8 +26,7 @@ final class Chunk<T> {
     /** Where each item starts, once that was needed. None starts beyond {@link #FULL_BYTES}. */
     private volatile char @Nullable [] starts;
 
-    /** 0 until it was needed. */
-    private int checksum;
+    private final int checksum;
 
     /** 1 or 0 once {@link #hasAny} knows. */
     private volatile byte knownToHaveAny = -1;
@@ -38,6 +36,7 @@ final class Chunk<T> {
     private Chunk(byte[] bytes, int size) {
         this.bytes = bytes;
         this.size = size;
+        this.checksum = MemorySum.of(bytes) ^ size;
     }
 
     /** The first of these items, as many as fill a chunk. */
@@ -65,7 +64,7 @@ final class Chunk<T> {
         List<T> items = earlier == null ? null : earlier.get();
         if (items == null) {
             items = new ArrayList<>(size);
-            for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+            for (ByteReader in = new ByteReader(intact()); in.remaining() > 0; ) {
                 items.add(packing.read(in));
             }
             decoded = new WeakReference<>(items);
@@ -95,18 +94,18 @@ final class Chunk<T> {
 
     /** One item, without building the others. */
     T item(Packing<T> packing, int index) {
-        return packing.read(new ByteReader(bytes, startOf(packing, index)));
+        return packing.read(new ByteReader(intact(), startOf(packing, index)));
     }
 
     Chunk<T> slice(Packing<T> packing, int from, int to) {
         return to - from == size
                 ? this
-                : new Chunk<>(Arrays.copyOfRange(bytes, startOf(packing, from), startOf(packing, to)), to - from);
+                : new Chunk<>(Arrays.copyOfRange(intact(), startOf(packing, from), startOf(packing, to)), to - from);
     }
 
     Chunk<T> followedBy(Chunk<T> next) {
-        byte[] joined = Arrays.copyOf(bytes, bytes.length + next.bytes.length);
-        System.arraycopy(next.bytes, 0, joined, bytes.length, next.bytes.length);
+        byte[] joined = Arrays.copyOf(intact(), bytes.length + next.bytes.length);
+        System.arraycopy(next.intact(), 0, joined, bytes.length, next.bytes.length);
         return new Chunk<>(joined, size + next.size);
     }
 
@@ -118,7 +117,7 @@ final class Chunk<T> {
         }
         int start = startOf(packing, index);
         int alike = Arrays.mismatch(
-                bytes, start, bytes.length, other.bytes, other.startOf(packing, otherIndex), other.bytes.length);
+                intact(), start, bytes.length, other.intact(), other.startOf(packing, otherIndex), other.bytes.length);
         if (alike < 0 || start + alike == bytes.length) {
             return size - index;
         }
@@ -130,14 +129,19 @@ final class Chunk<T> {
 
     /** The CRC-32C of its bytes. */
     int checksum() {
-        int known = checksum;
-        if (known == 0) {
-            CRC32C sum = new CRC32C();
-            sum.update(bytes);
-            known = (int) sum.getValue();
-            checksum = known;
+        return checksum ^ size;
+    }
+
+    /** Its bytes, for whoever reads or copies them. */
+    byte[] intact() {
+        MemorySum.require(checksum(), MemorySum.of(bytes), "a table's columns, mappings, marks or manifests");
+        return bytes;
+    }
+
+    void forgetDecoded() {
+        if (decoded != null) {
+            decoded = null;
         }
-        return known;
     }
 
     private int startOf(Packing<T> packing, int index) {
@@ -148,7 +152,7 @@ final class Chunk<T> {
         char[] known = starts;
         if (known == null) {
             known = new char[size];
-            ByteReader in = new ByteReader(bytes);
+            ByteReader in = new ByteReader(intact());
             for (int index = 1; index < size; index++) {
                 packing.check(in);
                 known[index] = (char) (bytes.length - in.remaining());

@@ -104,6 +104,13 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return chunksBeyond(other).flatMap(chunk -> chunk.items(packing).stream());
     }
 
+    /** Items that were built earlier have no checksum. After this, they are built anew from bytes that have. */
+    public static void forgetDecoded(List<?> list) {
+        if (list instanceof PackedList<?> packed) {
+            packed.chunks.forEach(Chunk::forgetDecoded);
+        }
+    }
+
     /** The memory that its items take, and the bytes that they take to send. */
     public long bytes() {
         if (knownBytes >= 0) {
@@ -177,7 +184,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     }
 
     void writeTo(ByteWriter out) {
-        chunks.forEach(chunk -> out.raw(chunk.bytes));
+        chunks.forEach(chunk -> out.raw(chunk.intact()));
     }
 
     /** Summaries of the short lists would add to every table of a large catalog, and save next to nothing. */

@@ -19,9 +19,7 @@ public record FileBounds(
 
     public FileBounds {
         // A node reads a table's manifests at each hand-off, so only those that were decoded are packed.
-        manifests = manifests instanceof PackedList || manifests instanceof ManifestList
-                ? manifests
-                : List.copyOf(manifests);
+        manifests = manifests instanceof PackedList ? manifests : ManifestList.of(manifests);
     }
 
     /** Bounds without edits. To change a table's own bounds use {@link #with}, which keeps them. */

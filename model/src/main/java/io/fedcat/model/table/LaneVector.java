@@ -2,8 +2,10 @@ package io.fedcat.model.table;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.codec.Omittable;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ public final class LaneVector {
 
     public static final int CHUNK = 64;
 
-    /** Every chunk but the last is full. */
+    /** Every chunk but the last is full. Each has its lanes, and then their sum, which shows a flipped bit. */
     private final long[][] chunks;
 
     private final int size;
@@ -44,7 +46,7 @@ public final class LaneVector {
     }
 
     public long get(int lane) {
-        return chunks[lane / CHUNK][lane % CHUNK];
+        return chunks[Objects.checkIndex(lane, size) / CHUNK][lane % CHUNK];
     }
 
     public LaneVector with(int lane, long value) {
@@ -84,14 +86,14 @@ public final class LaneVector {
     public int subtract(LaneVector other, int from, long[] differences) {
         long[] own = chunks[from / CHUNK];
         int first = from % CHUNK;
-        System.arraycopy(own, first, differences, 0, own.length - first);
+        System.arraycopy(own, first, differences, 0, lanesOf(own) - first);
         if (from < other.size) {
             long[] others = other.chunks[from / CHUNK];
-            for (int i = first; i < Math.min(own.length, others.length); i++) {
+            for (int i = first; i < Math.min(lanesOf(own), lanesOf(others)); i++) {
                 differences[i - first] -= others[i];
             }
         }
-        return own.length - first;
+        return lanesOf(own) - first;
     }
 
     /** Whether it is at or past {@code other} in each of that one's lanes, all of which it must have. */
@@ -120,7 +122,7 @@ public final class LaneVector {
         long bytes = chunks == other.chunks ? 0 : (long) Long.BYTES * chunks.length;
         for (int chunk = 0; chunks != other.chunks && chunk < chunks.length; chunk++) {
             boolean shared = chunk < other.chunks.length && chunks[chunk] == other.chunks[chunk];
-            bytes += shared ? 0 : (long) Long.BYTES * chunks[chunk].length;
+            bytes += shared ? 0 : (long) Long.BYTES * lanesOf(chunks[chunk]);
         }
         return bytes;
     }
@@ -129,7 +131,7 @@ public final class LaneVector {
     public long[] toArray() {
         long[] values = new long[size];
         for (int chunk = 0; chunk < chunks.length; chunk++) {
-            System.arraycopy(chunks[chunk], 0, values, chunk * CHUNK, chunks[chunk].length);
+            System.arraycopy(intact(chunks[chunk]), 0, values, chunk * CHUNK, lanesOf(chunks[chunk]));
         }
         return values;
     }
@@ -149,6 +151,32 @@ public final class LaneVector {
         return Arrays.toString(toArray());
     }
 
+    /** Checks the chunks that {@code other} does not share. */
+    void requireIntactBeyond(LaneVector other) {
+        for (int chunk = 0; chunks != other.chunks && chunk < chunks.length; chunk++) {
+            if (chunk >= other.chunks.length || chunks[chunk] != other.chunks[chunk]) {
+                var unused = intact(chunks[chunk]);
+            }
+        }
+    }
+
+    private static long[] intact(long[] chunk) {
+        MemorySum.require(chunk[lanesOf(chunk)], sumOf(chunk), "a table's lanes");
+        return chunk;
+    }
+
+    private static long sumOf(long[] chunk) {
+        long sum = 0;
+        for (int i = 0; i < lanesOf(chunk); i++) {
+            sum += chunk[i];
+        }
+        return sum;
+    }
+
+    private static int lanesOf(long[] chunk) {
+        return chunk.length - 1;
+    }
+
     /** Writes to some places of a chunk, and must not keep it. */
     public interface ChunkChange {
         void apply(long[] chunk, int from, int to);
@@ -156,7 +184,7 @@ public final class LaneVector {
 
     /** Copies each chunk the first time that it is written to. It must not be used after {@link #build}. */
     public static final class Editor {
-        private static final long[] NO_LANES = {};
+        private static final long[] NO_LANES = {0};
 
         private final long[][] shared;
         private final long[][] chunks;
@@ -169,16 +197,19 @@ public final class LaneVector {
             for (int chunk = Math.max(0, Math.min(shared.length, chunks.length) - 1); chunk < chunks.length; chunk++) {
                 long[] old = chunk < shared.length ? shared[chunk] : NO_LANES;
                 int length = Math.min(CHUNK, size - chunk * CHUNK);
-                chunks[chunk] = old.length == length ? old : Arrays.copyOf(old, length);
+                if (lanesOf(old) != length) {
+                    chunks[chunk] = new long[length + 1];
+                    System.arraycopy(intact(old), 0, chunks[chunk], 0, Math.min(length, lanesOf(old)));
+                }
             }
         }
 
         public long get(int lane) {
-            return chunks[lane / CHUNK][lane % CHUNK];
+            return chunks[Objects.checkIndex(lane, size) / CHUNK][lane % CHUNK];
         }
 
         public Editor set(int lane, long value) {
-            writable(lane / CHUNK)[lane % CHUNK] = value;
+            writable(Objects.checkIndex(lane, size) / CHUNK)[lane % CHUNK] = value;
             return this;
         }
 
@@ -191,12 +222,17 @@ public final class LaneVector {
         }
 
         public LaneVector build() {
+            for (int chunk = 0; chunk < chunks.length; chunk++) {
+                if (chunk >= shared.length || chunks[chunk] != shared[chunk]) {
+                    chunks[chunk][lanesOf(chunks[chunk])] = sumOf(chunks[chunk]);
+                }
+            }
             return size == 0 ? EMPTY : new LaneVector(chunks, size);
         }
 
         private long[] writable(int chunk) {
             if (chunk < shared.length && chunks[chunk] == shared[chunk]) {
-                chunks[chunk] = chunks[chunk].clone();
+                chunks[chunk] = intact(chunks[chunk]).clone();
             }
             return chunks[chunk];
         }

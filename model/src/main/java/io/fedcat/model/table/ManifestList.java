@@ -1,6 +1,7 @@
 package io.fedcat.model.table;
 
 import io.fedcat.model.codec.GrowingList;
+import io.fedcat.model.codec.MemorySum;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,14 +17,22 @@ public final class ManifestList extends AbstractList<Manifest> implements Growin
     private static final int CHUNK = 64;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Chunk(Manifest[] items, int[] hashes) {
-        static final Chunk NONE = new Chunk(new Manifest[0], new int[0]);
+    private record Chunk(Manifest[] items, int[] hashes, long[] sums) {
+        static final Chunk NONE = new Chunk(new Manifest[0], new int[0], new long[0]);
 
         Chunk plus(Manifest added) {
-            Chunk more = new Chunk(Arrays.copyOf(items, items.length + 1), Arrays.copyOf(hashes, items.length + 1));
+            Chunk more = new Chunk(
+                    Arrays.copyOf(items, items.length + 1),
+                    Arrays.copyOf(hashes, items.length + 1),
+                    Arrays.copyOf(sums, items.length + 1));
             more.items[items.length] = added;
             more.hashes[items.length] = added.path().hashCode();
+            more.sums[items.length] = sumOf(added);
             return more;
+        }
+
+        private static long sumOf(Manifest manifest) {
+            return MemorySum.add(MemorySum.add(manifest.rows(), manifest.schemaId()), manifest.path());
         }
     }
 
@@ -87,7 +96,7 @@ public final class ManifestList extends AbstractList<Manifest> implements Growin
         while (same + CHUNK <= both && chunks[same / CHUNK] == other.chunks[same / CHUNK]) {
             same += CHUNK;
         }
-        while (same < both && Objects.equals(get(same), other.get(same))) {
+        while (same < both && Objects.equals(unchecked(same), other.unchecked(same))) {
             same++;
         }
         return same;
@@ -95,6 +104,12 @@ public final class ManifestList extends AbstractList<Manifest> implements Growin
 
     @Override
     public Manifest get(int index) {
+        Manifest manifest = unchecked(index);
+        MemorySum.require(chunks[index / CHUNK].sums[index % CHUNK], Chunk.sumOf(manifest), "a manifest");
+        return manifest;
+    }
+
+    private Manifest unchecked(int index) {
         return chunks[Objects.checkIndex(index, size) / CHUNK].items[index % CHUNK];
     }
 

@@ -180,6 +180,10 @@ public final class MarkChain {
         return oldest;
     }
 
+    void forgetDecoded() {
+        PackedList.forgetDecoded(links);
+    }
+
     public int checksumOfLinks() {
         return links.checksum();
     }

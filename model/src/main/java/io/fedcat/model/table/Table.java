@@ -2,6 +2,7 @@ package io.fedcat.model.table;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
 import java.util.List;
@@ -89,6 +90,19 @@ public record Table(
         if (!client.has(FormatLevel.NEWEST) && !client.has(level())) {
             client.requireOfClient(level(), "the table " + name);
         }
+    }
+
+    /** This table, for a reader of all its items. See {@link PackedList#forgetDecoded}. */
+    public Table decodedAnew() {
+        PackedList.forgetDecoded(schema.columns());
+        for (Source source : sources) {
+            PackedList.forgetDecoded(source.mapping());
+            source.marks().forgetDecoded();
+            if (source.bounds() instanceof FileBounds files) {
+                PackedList.forgetDecoded(files.manifests());
+            }
+        }
+        return this;
     }
 
     /** Another version of this table. */

@@ -17,6 +17,10 @@ public final class VectorDelta {
 
     @SuppressWarnings("ReferenceEquality") // It spares reading the lanes.
     public static void write(ByteWriter out, LaneVector base, LaneVector target) {
+        if (base != target) {
+            base.requireIntactBeyond(target);
+            target.requireIntactBeyond(base);
+        }
         out.number(target.size());
         int lane = base == target ? target.size() : target.nextDifference(base, 0);
         if (lane == target.size()) {

@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.CheckedBytes;
 import io.fedcat.model.delta.Lineage;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class EncodedTable {
     private final Lineage lineage;
     private final LongConsumer onGrowth;
-    private final Map<Long, byte[]> forms = new HashMap<>(4);
+    private final Map<Long, CheckedBytes> forms = new HashMap<>(4);
     private final long tableBytes;
     private long bytes;
     private @Nullable TableJson json;
@@ -37,12 +38,13 @@ final class EncodedTable {
 
     byte[] forHolderOf(long held, ByteWriter scratch) {
         Lineage.Choice choice = lineage.forHolderOf(held);
-        byte[] encoding = forms.get(choice.key());
-        if (encoding == null) {
-            encoding = choice.encode(scratch);
-            forms.put(choice.key(), encoding);
-            grow(encoding.length);
+        CheckedBytes known = forms.get(choice.key());
+        if (known != null) {
+            return known.get();
         }
+        byte[] encoding = choice.encode(scratch);
+        forms.put(choice.key(), new CheckedBytes(encoding));
+        grow(encoding.length);
         return encoding;
     }
 

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
-import io.fedcat.catalog.error.DamagedMemory;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.DamagedMemory;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.TableName;
@@ -205,7 +205,7 @@ final class HttpExchange implements RouteParameters {
 
     /** Logs the failure too, if it is a bug. */
     static Problem problemOf(Throwable failure) {
-        if (failure instanceof DamagedMemory || failure.getCause() instanceof DamagedMemory) {
+        if (DamagedMemory.caused(failure)) {
             throw Halt.because(
                     "its memory is damaged", () -> "Start the node again, and check the machine's memory.", failure);
         }

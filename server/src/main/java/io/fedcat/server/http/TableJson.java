@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.model.codec.CheckedBytes;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
 import java.lang.ref.WeakReference;
@@ -25,12 +26,9 @@ final class TableJson {
 
     private final Table table;
     private final long tableBytes;
-    private volatile @Nullable Form plain;
-    private volatile @Nullable Form compressed;
+    private volatile @Nullable CheckedBytes plain;
+    private volatile @Nullable CheckedBytes compressed;
     private volatile long claimedAtNanos = System.nanoTime() - CLAIM_NANOS;
-
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Form(byte[] bytes) {}
 
     private TableJson(Table table, long tableBytes) {
         this.table = table;
@@ -38,22 +36,22 @@ final class TableJson {
     }
 
     byte[] plain() {
-        Form form = plain;
+        CheckedBytes form = plain;
         if (form == null) {
-            form = new Form(Json.write(table));
+            form = new CheckedBytes(Json.write(table));
             plain = form;
         }
-        return form.bytes;
+        return form.get();
     }
 
     /** The JSON after its opening brace, for a {@link GzipSplicer}. */
     byte[] compressed() {
-        Form form = compressed;
+        CheckedBytes form = compressed;
         if (form == null) {
-            form = new Form(GzipSplicer.compress(plain(), 1));
+            form = new CheckedBytes(GzipSplicer.compress(plain(), 1));
             compressed = form;
         }
-        return form.bytes;
+        return form.get();
     }
 
     /** For a cut that waits with this version of the table. It keeps no encoding alive that the caches have let go. */

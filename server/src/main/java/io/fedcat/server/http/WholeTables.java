@@ -3,6 +3,7 @@ package io.fedcat.server.http;
 import io.fedcat.catalog.tables.FoundTable;
 import io.fedcat.catalog.tables.PublishedTable;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.LaneBounds;
@@ -37,7 +38,8 @@ final class WholeTables {
     private static final int BOUNDS_TO = 7;
     private static final int VERSION_FROM = 8;
     private static final int VERSION_TO = 9;
-    private static final int SLOT = 10;
+    private static final int CHECKSUM = 10;
+    private static final int SLOT = 11;
 
     private static final byte[] UNUSED = {};
 
@@ -74,6 +76,8 @@ final class WholeTables {
         int versionTo = (int) slots[slot + VERSION_TO];
         int boundsFrom = (int) slots[slot + BOUNDS_FROM];
         int boundsTo = (int) slots[slot + BOUNDS_TO];
+        long checksum = slots[slot + CHECKSUM];
+        long numbers = sumOfNumbers(slot);
         if (!here || !lock.validate(stamp)) {
             return false;
         }
@@ -86,11 +90,21 @@ final class WholeTables {
             TableDelta.writeBounds(out, LaneBounds.NONE, ((PublishedTable) table).bounds());
             out.raw(page, start + boundsTo, length - boundsTo);
         }
-        boolean intact = lock.validate(stamp);
-        if (!intact) {
+        long found = MemorySum.add(numbers, MemorySum.of(page, start, length));
+        if (!lock.validate(stamp)) {
             out.truncate(before);
+            return false;
         }
-        return intact;
+        MemorySum.require(checksum, found, "an encoded table");
+        return true;
+    }
+
+    private long sumOfNumbers(int slot) {
+        long sum = 0;
+        for (int i = 0; i < CHECKSUM; i++) {
+            sum += slots[slot + i];
+        }
+        return sum;
     }
 
     /** Encodes the table's part of a cold cut, and keeps it unless it is large. */
@@ -115,6 +129,7 @@ final class WholeTables {
             slots[slot + BOUNDS_TO] = (long) places.boundsTo() - start;
             slots[slot + VERSION_FROM] = (long) places.versionFrom() - start;
             slots[slot + VERSION_TO] = (long) places.versionTo() - start;
+            slots[slot + CHECKSUM] = MemorySum.add(sumOfNumbers(slot), MemorySum.of(out.array(), start, length));
         } finally {
             lock.unlockWrite(stamp);
         }
