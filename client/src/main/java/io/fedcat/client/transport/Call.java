@@ -2,6 +2,8 @@ package io.fedcat.client.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
@@ -30,7 +32,7 @@ public record Call(
     public sealed interface Message {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
+    record Streamed(StreamRequest.Kind kind, byte[] body, boolean urgent) implements Message {}
 
     /**
      * @param uri asked anew for each node that is tried
@@ -67,12 +69,14 @@ public record Call(
     private static final long LONGEST_DOWNLOAD_MS = Duration.ofDays(1).toMillis();
 
     public static Call cut(Collection<Wanted> tables) {
-        return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
+        return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables), false), false, 0, null);
     }
 
     /** @param submission made by {@link Submission#encode} */
     public static Call submit(byte[] submission) {
-        return new Call(new Streamed(StreamRequest.Kind.WRITE, submission), true, 0, null);
+        RequestKind kind = Submission.readKind(new ByteReader(submission));
+        boolean renews = kind == RequestKind.RENEW_CLAIMS || kind == RequestKind.RENEW_PIN;
+        return new Call(new Streamed(StreamRequest.Kind.WRITE, submission, renews), true, 0, null);
     }
 
     public static Call read(Query query) {

@@ -44,7 +44,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private static final RecvByteBufAllocator READS =
             new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES);
 
-    private record Pending(Promise<Reply> reply, long sentAtNanos, long silenceMs) {}
+    private record Pending(Promise<Reply> reply, long sentAtNanos, int bytes) {}
 
     private final Loop loop;
     private final Future<HttpClientConnection> connection;
@@ -56,6 +56,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     /** Oldest first. */
     private final Map<Long, Pending> pending = new LinkedHashMap<>(4);
 
+    private long pendingBytes;
     private long lastId;
 
     /** A denial of the upgrade says nothing of later calls: the credential or its grants may have been mended by then. */
@@ -96,15 +97,19 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         return ended;
     }
 
+    /** Whether a new call could stand behind more than the node takes in with one read. Calls that have timed out count too. */
+    boolean isCrowded() {
+        return !ended && pendingBytes > MAX_READ_BYTES;
+    }
+
     boolean isIdle() {
         return pending.isEmpty();
     }
 
     Future<Reply> send(Call.Streamed message, boolean askForNodes) {
         Promise<Reply> reply = Promise.promise();
-        pending.put(
-                ++lastId,
-                new Pending(reply, System.nanoTime(), Call.SILENCE_MS + Call.sendingMs(message.body().length)));
+        pending.put(++lastId, new Pending(reply, System.nanoTime(), message.body().length));
+        pendingBytes += message.body().length;
 
         if (!watching) {
             watchOldestCall();
@@ -208,6 +213,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void deliver(StreamReply reply) {
         Pending call = pending.remove(reply.id());
         if (call != null) {
+            pendingBytes -= call.bytes;
             call.reply.complete(new Reply(reply.status(), reply.hints(), reply.body()));
         }
     }
@@ -219,7 +225,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             Pending oldest = pending.values().iterator().next();
             long now = System.nanoTime();
             long silentNanos = Math.min(now - oldest.sentAtNanos, now - heardAtNanos);
-            long leftNanos = MILLISECONDS.toNanos(oldest.silenceMs) - silentNanos;
+            long leftNanos = MILLISECONDS.toNanos(Call.SILENCE_MS + Call.sendingMs(oldest.bytes)) - silentNanos;
             if (leftNanos <= 0) {
                 end(ErrorCode.UNAVAILABLE.exception("it stayed silent"));
             } else {

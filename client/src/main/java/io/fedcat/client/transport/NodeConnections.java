@@ -4,6 +4,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.http.HttpClientConnection;
 import java.net.URI;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connections to one node: a call stream, and HTTP connections. Each is opened when first needed. */
@@ -14,6 +15,10 @@ final class NodeConnections {
     private final WriteCopyGate copies = new WriteCopyGate(System.nanoTime());
     private @Nullable HttpCalls http;
     private @Nullable CallStream stream;
+
+    /** Takes the renewals that would stand behind many writes. Few clients ever need it. */
+    private @Nullable CallStream bypass;
+
     private boolean closed;
 
     NodeConnections(Loop loop, Dialler dialler, URI url) {
@@ -39,7 +44,7 @@ final class NodeConnections {
         dialler.traffic().sent(call);
         dialler.catalog().asked(url);
         if (call.message() instanceof Call.Streamed message) {
-            return stream().send(message, askForNodes);
+            return (message.urgent() && needsBypass() ? bypass() : stream()).send(message, askForNodes);
         }
         if (http == null) {
             http = new HttpCalls(loop, dialler, url, this::connect);
@@ -49,23 +54,34 @@ final class NodeConnections {
 
     /** The open stream, or else a new one. */
     CallStream stream() {
-        if (stream == null || stream.hasEnded()) {
-            stream = new CallStream(loop, dialler, url, connect());
-        }
+        stream = openOrNew(stream);
         return stream;
     }
 
+    private boolean needsBypass() {
+        return (stream != null && stream.isCrowded()) || (bypass != null && !bypass.hasEnded());
+    }
+
+    private CallStream bypass() {
+        bypass = openOrNew(bypass);
+        return bypass;
+    }
+
+    private CallStream openOrNew(@Nullable CallStream known) {
+        return known == null || known.hasEnded() ? new CallStream(loop, dialler, url, connect()) : known;
+    }
+
+    private Stream<CallStream> streams() {
+        return Stream.concat(Stream.ofNullable(stream), Stream.ofNullable(bypass));
+    }
+
     void closeIdleStream() {
-        if (stream != null && stream.isIdle()) {
-            stream.end(Loop.closed());
-        }
+        streams().filter(CallStream::isIdle).forEach(idle -> idle.end(Loop.closed()));
     }
 
     void close() {
         closed = true;
-        if (stream != null) {
-            stream.end(Loop.closed());
-        }
+        streams().forEach(open -> open.end(Loop.closed()));
         if (http != null) {
             http.close();
         }

@@ -9,6 +9,10 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.StreamReply;
 import io.vertx.core.Future;
@@ -29,7 +33,9 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -126,6 +132,33 @@ class NodeConnectionsTest {
                 .join()));
 
         assertThat(catchThrowable(() -> later.await(30, SECONDS))).isNull();
+    }
+
+    @Test
+    void aRenewalDoesNotStandBehindWritesThatTheNodeHasYetToRead() throws Exception {
+        AtomicReference<NetSocket> clogged = new AtomicReference<>();
+        CountDownLatch arrived = new CountDownLatch(1);
+        ByteWriter frame = new ByteWriter();
+        new StreamReply(1, 200, StreamReply.Hints.NONE, new byte[0]).write(frame);
+        NodeConnections node = toStreamingNode(socket -> {
+            clogged.compareAndSet(null, socket);
+            arrived.countDown();
+            if (!socket.equals(clogged.get())) {
+                socket.write(Buffer.buffer(frame.toArray()));
+            }
+        });
+        RequestId id = RequestId.random(0);
+        loop.execute(() -> {
+            for (int i = 0; i < 5000; i++) {
+                node.send(Call.submit(Submission.encode(id, new ReleaseClaim(1))), false);
+            }
+        });
+        arrived.await();
+
+        Future<Reply> renewal =
+                onLoop(() -> node.send(Call.submit(Submission.encode(id, new RenewClaims(List.of(1L)))), false));
+
+        assertThat(renewal.await(30, SECONDS).status()).isEqualTo(200);
     }
 
     /** @param onRequest is given the node's end of the stream */
