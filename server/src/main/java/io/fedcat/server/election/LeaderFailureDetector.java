@@ -62,6 +62,11 @@ public final class LeaderFailureDetector {
     /** For how many looks this node could have served in place of a leader that replays. */
     private int readyLooks;
 
+    /** The last leader that fell silent and was replaced, until it answers again. */
+    private @Nullable Member replaced;
+
+    private int looksSinceReplacedSpoke;
+
     private long lastLookNanos = System.nanoTime();
 
     public LeaderFailureDetector(NodeConfig config, Network peers, DiskState disk, Candidacy candidacy) {
@@ -86,6 +91,7 @@ public final class LeaderFailureDetector {
     private void look() {
         long now = System.nanoTime();
         tolerance.fade();
+        looksSinceReplacedSpoke++;
         tolerance.paused((double) (now - lastLookNanos) / lookNanos - 1);
         lastLookNanos = now;
         if (term != disk.term()) {
@@ -138,8 +144,9 @@ public final class LeaderFailureDetector {
                         .whenComplete((probeReply, failure) -> {
                             if (failure == null) {
                                 hear(voter, probeReply);
-                            } else if (voter.equals(leader)) {
-                                leaderHungUp = true;
+                            } else {
+                                leaderHungUp |= voter.equals(leader);
+                                replaced = voter.equals(replaced) ? null : replaced;
                             }
                         });
             }
@@ -147,9 +154,13 @@ public final class LeaderFailureDetector {
     }
 
     private void hear(Member voter, LeaderProbeReply probeReply) {
+        if (voter.equals(replaced)) {
+            tolerance.replacedInVain(looksSinceReplacedSpoke);
+            replaced = null;
+        }
         if (probeReply.isLeader() && probeReply.term() >= term) {
             if (voter.equals(leader)) {
-                tolerance.paused(silentLooks);
+                tolerance.waitedOut(silentLooks);
             }
             trust(voter);
             relieveIfReplaying(probeReply);
@@ -208,6 +219,15 @@ public final class LeaderFailureDetector {
     }
 
     private void trust(@Nullable Member newLeader) {
+        if (leader != null
+                && !leader.equals(newLeader)
+                && !leader.equals(replaced)
+                && !leaderHungUp
+                && silentLooks >= SuspicionTimeout.LEAST) {
+            // The questions that it has left open will soon be answered, or fail.
+            replaced = leader;
+            looksSinceReplacedSpoke = silentLooks;
+        }
         unfedLooks = Objects.equals(leader, newLeader) ? unfedLooks : 0;
         leader = newLeader;
         leaderHungUp = false;

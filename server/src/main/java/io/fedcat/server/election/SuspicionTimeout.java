@@ -7,16 +7,24 @@ package io.fedcat.server.election;
 final class SuspicionTimeout {
     static final int LOOKS_PER_ELECTION_TIMEOUT = 30;
 
-    private static final int LEAST = 5;
+    static final int LEAST = 5;
     private static final int FAULT = 3 * LOOKS_PER_ELECTION_TIMEOUT;
 
     /** At the default election timeout, a pause counts half after three and a half seconds. */
     private static final double FADING = 0.998;
 
+    /** Likewise after five minutes, since a large heap's collector may pause only every few. */
+    private static final double SLOW_FADING = Math.pow(0.5, 1 / 30_000.0);
+
+    private static final int MOST = 2 * LOOKS_PER_ELECTION_TIMEOUT;
+
     private double longestPause;
 
+    /** The longest pause that has cost a needless election. */
+    private double costlyPause;
+
     double looks() {
-        return Math.max(LEAST, 2 * longestPause);
+        return Math.max(LEAST, 2 * Math.max(longestPause, costlyPause));
     }
 
     /** The part of {@link #looks} that is due to recent pauses. */
@@ -36,7 +44,23 @@ final class SuspicionTimeout {
         paused(looks());
     }
 
+    /** Notes the pause of a leader that was replaced and came back. One that is too long to wait out next time teaches nothing. */
+    void replacedInVain(double looks) {
+        if (looks < MOST) {
+            costlyPause = Math.max(costlyPause, Math.min(looks, LOOKS_PER_ELECTION_TIMEOUT));
+        }
+    }
+
+    /** Notes a pause of the leader that was waited out. If it was one of the costly kind, those are still going on. */
+    void waitedOut(double looks) {
+        if (looks >= LEAST && looks < 2 * costlyPause) {
+            replacedInVain(looks);
+        }
+        paused(looks);
+    }
+
     void fade() {
+        costlyPause *= SLOW_FADING;
         longestPause *= FADING;
     }
 }

@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +38,12 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
 
     private final EmbeddedChannel loop = new EmbeddedChannel();
     private boolean leaderAnswers;
+    private boolean leaderSends;
+    private long messages;
     private boolean stood;
+
+    /** Completes when a leader that pauses now and then runs again. */
+    private @Nullable CompletableFuture<byte[]> resumed;
 
     /** For real pauses of this process, which the stopped clock cannot hide. */
     private long longestAllowanceMs;
@@ -55,7 +63,46 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
         assertThat(waitedMs).isBetween(timeoutMs, timeoutMs + 3 * LOOK_MS + longestAllowanceMs);
     }
 
+    @Test
+    void onlyTheFirstOfALeadersRegularPausesBringsAnElection(@TempDir Path directory) throws IOException {
+        leaderAnswers = true;
+        leaderSends = true;
+        assertThat(whileDetecting(
+                        directory,
+                        () -> IntStream.range(0, 20)
+                                .filter(pause -> standsInPauseOf(25))
+                                .count()))
+                .isLessThanOrEqualTo(1);
+    }
+
+    /** The pause follows a minute without any. */
+    private boolean standsInPauseOf(int looks) {
+        IntStream.range(0, 6000).forEach(unused -> look());
+        stood = false;
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        resumed = answer;
+        IntStream.range(0, looks).forEach(unused -> look());
+        resumed = null;
+        answer.complete(new LeaderProbeReply(DEAD.name(), TERM, LeaderProbeReply.Mood.LEADS, Position.NONE).encode());
+        return stood;
+    }
+
     private long msUntilItStands(Path directory) throws IOException {
+        return whileDetecting(directory, () -> {
+            long ms = 0;
+            for (; !stood && ms < 60_000; ms += LOOK_MS) {
+                look();
+            }
+            return ms;
+        });
+    }
+
+    private void look() {
+        loop.advanceTimeBy(LOOK_MS, MILLISECONDS);
+        loop.runPendingTasks();
+    }
+
+    private long whileDetecting(Path directory, LongSupplier play) throws IOException {
         try (Witness witness = Witness.at(directory.resolve("witness"), Member.parse("a@host:1:2"))) {
             DiskState disk =
                     new DiskState(List.of(DEAD, ALLY, SELF), new RejoinGate(witness, GenerationStore.in(directory)));
@@ -65,17 +112,15 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
             loop.freezeTime();
             new LeaderFailureDetector(config, this, disk, this).start();
 
-            long ms = 0;
-            for (; !stood && ms < 60_000; ms += LOOK_MS) {
-                loop.advanceTimeBy(LOOK_MS, MILLISECONDS);
-                loop.runPendingTasks();
-            }
-            return ms;
+            return play.getAsLong();
         }
     }
 
     @Override
     public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
+        if (peer.equals(DEAD) && resumed != null) {
+            return resumed;
+        }
         if (peer.equals(DEAD) && leaderAnswers) {
             return CompletableFuture.completedFuture(
                     new LeaderProbeReply(peer.name(), TERM, LeaderProbeReply.Mood.LEADS, Position.NONE).encode());
@@ -108,7 +153,7 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
 
     @Override
     public long messagesFromLeaders() {
-        return 0;
+        return leaderSends ? ++messages : 0;
     }
 
     @Override

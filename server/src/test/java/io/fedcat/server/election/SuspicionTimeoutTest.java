@@ -24,6 +24,7 @@ class SuspicionTimeoutTest {
         double least = tolerance.looks();
 
         tolerance.paused(500);
+        tolerance.replacedInVain(80);
 
         assertThat(tolerance.looks()).isEqualTo(least);
     }
