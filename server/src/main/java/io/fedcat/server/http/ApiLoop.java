@@ -50,6 +50,7 @@ final class ApiLoop extends VerticleBase {
             ConnectionMemory connectionMemory,
             ReplyMemory replies,
             QueryPool queries,
+            WriteParser parser,
             EncodedTables.Shared encodings,
             int loops) {}
 
@@ -87,6 +88,7 @@ final class ApiLoop extends VerticleBase {
                 authFilter,
                 new GrantCheck(services.machine(), reads),
                 shared.requestMemory,
+                shared.parser,
                 services,
                 reads,
                 shared.metrics);

@@ -47,6 +47,11 @@ public final class HttpApi {
                 connectionMemory,
                 ReplyMemory.forThisProcess(),
                 new QueryPool(Math.max(1, loops / 2)),
+                security == null
+                        ? new WriteParser(new QueryPool(Math.max(2, loops / 2)), null)
+                        : new WriteParser(
+                                new QueryPool(Math.max(1, loops / 4)),
+                                security.quotas().parsing()),
                 new EncodedTables.Shared(),
                 loops);
         try {

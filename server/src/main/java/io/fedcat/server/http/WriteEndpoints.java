@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes commits and the other requests, and passes them towards the log. */
 final class WriteEndpoints {
-    /** Parsing anything larger would be felt by the cuts that share the event loop. */
-    private static final int LARGEST_ON_LOOP = 32 << 10;
 
     /** A write of up to this size is parsed even if its sender may make none of its kind, so that the denial can name the table. */
     private static final int MAX_EXPLAINED_BYTES = 4 << 10;
@@ -53,6 +51,7 @@ final class WriteEndpoints {
     private final AuthFilter authFilter;
     private final GrantCheck grants;
     private final RequestMemoryLimiter requestMemory;
+    private final WriteParser parser;
     private final Services services;
     private final ReadEndpoints reads;
     private final Metrics metrics;
@@ -66,6 +65,7 @@ final class WriteEndpoints {
             AuthFilter authFilter,
             GrantCheck grants,
             RequestMemoryLimiter requestMemory,
+            WriteParser parser,
             Services services,
             ReadEndpoints reads,
             Metrics metrics) {
@@ -73,6 +73,7 @@ final class WriteEndpoints {
         this.authFilter = authFilter;
         this.grants = grants;
         this.requestMemory = requestMemory;
+        this.parser = parser;
         this.loop = loop;
         this.eventLoop = ((ContextInternal) loop).nettyEventLoop();
         this.services = services;
@@ -83,11 +84,13 @@ final class WriteEndpoints {
 
     /** What a request needs before its body is read. A small body is read first, and then checked in full. */
     static RouteAccess accessBeforeBody(HttpServerRequest request, RequestKind kind) {
+        return mostBytesOf(request) <= MAX_EXPLAINED_BYTES ? RouteAccess.ANY_GRANT : RouteAccess.of(kind);
+    }
+
+    private static long mostBytesOf(HttpServerRequest request) {
         String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         // The HTTP decoder has rejected any length that is not a number.
-        return length != null && Long.parseLong(length) <= MAX_EXPLAINED_BYTES
-                ? RouteAccess.ANY_GRANT
-                : RouteAccess.of(kind);
+        return length == null ? Long.MAX_VALUE : Long.parseLong(length);
     }
 
     void submit(HttpExchange exchange, RequestKind kind) {
@@ -96,6 +99,7 @@ final class WriteEndpoints {
                 ? RequestId.parse(given)
                 : RequestId.random(services.machine().view().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
+        holdBackIfOverQuota(exchange, kind);
         Body.of(exchange.request(), kind.maxBytes(), shareFor(exchange))
                 .compose(body -> submit(
                         exchange.requester(), kind, body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
@@ -103,16 +107,29 @@ final class WriteEndpoints {
                 .onFailure(exchange::fail);
     }
 
+    /** It acts in the loop's next turn, since the filter that let the request in resumes it in this one. */
+    private void holdBackIfOverQuota(HttpExchange exchange, RequestKind kind) {
+        HttpServerRequest request = exchange.request();
+        long ms = parser.holdBackMs(exchange.rights().identity(), kind, mostBytesOf(request));
+        if (ms > 0) {
+            loop.runOnContext(unused -> {
+                if (!request.isEnded()) {
+                    request.pause();
+                    loop.owner().setTimer(ms, timer -> request.resume());
+                }
+            });
+        }
+    }
+
     /** A sender that may make no write of this kind is turned away before a large write is parsed. */
     Future<EncodedOutcome> submit(Requester requester, RequestKind kind, int bytes, Supplier<Submission> parse) {
         Identity sender = authFilter.senderOfWrite(requester, kind, bytes);
+        parser.requireQuota(sender, kind, bytes);
         RequestMemoryLimiter.Share share =
                 requestMemory.shareFor(requester.rightsIn(services.machine().view()));
         share.hold(bytes);
         return grants.require(requester, rights -> requireKind(rights, kind, bytes, parse))
-                .compose(allowed -> bytes <= LARGEST_ON_LOOP
-                        ? Future.succeededFuture(parse.get())
-                        : loop.executeBlocking(parse::get, false))
+                .compose(allowed -> parser.parse(loop, sender, kind, bytes, parse))
                 .compose(submission -> new PendingWrite(requester, sender, submission).start())
                 .andThen(unused -> share.release());
     }

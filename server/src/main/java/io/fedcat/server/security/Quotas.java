@@ -20,9 +20,16 @@ public final class Quotas {
     /** A usual request about a pin is smaller. A larger one counts as several. */
     private static final int BYTES_PER_PIN_REQUEST = 256;
 
+    /** A client that connects anew for each request counts as present for so long. */
+    private static final long COMPANY_NANOS = SECONDS.toNanos(10);
+
     private final SecurityConfig limits;
     private final Map<String, Integer> connectionsOf = new ConcurrentHashMap<>();
     private volatile Second second = new Second();
+    private final ParsingQuota parsing = ParsingQuota.forThisProcess(this::isShared);
+
+    /** When two principals were last connected at once. */
+    private volatile long companyAtNanos = System.nanoTime() - COMPANY_NANOS;
 
     private record Second(long startNanos, Map<String, AtomicInteger> writesOf, Map<String, AtomicInteger> pinsOf) {
         Second() {
@@ -45,7 +52,18 @@ public final class Quotas {
         }
     }
 
+    public ParsingQuota parsing() {
+        return parsing;
+    }
+
+    private boolean isShared() {
+        return connectionsOf.size() > 1 || System.nanoTime() - companyAtNanos < COMPANY_NANOS;
+    }
+
     public void left(Identity who) {
+        if (connectionsOf.size() > 1) {
+            companyAtNanos = System.nanoTime();
+        }
         connectionsOf.computeIfPresent(who.principal(), (unused, count) -> count == 1 ? null : count - 1);
     }
 
