@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -243,6 +244,16 @@ public final class Catalog implements CatalogView {
     /** Likewise, with only the first of each namespace that follows that of {@code after}. */
     public TableList onePerNamespace(@Nullable TableName after, int limit, Rights asker) {
         return page(state.tables().onePerNamespace(after, name -> asker.has(Privilege.READ, name)), limit);
+    }
+
+    /** Likewise, of those whose schema ids are above a version. It looks at every table, but only briefly. */
+    public TableList tablesDefinedAfter(
+            long version, @Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
+        Predicate<TableName> wanted =
+                name -> (namespace == null || name.namespace().equals(namespace))
+                        && (after == null || name.compareTo(after) > 0)
+                        && asker.has(Privilege.READ, name);
+        return page(state.tables().definedAfter(version, wanted, pageSize(limit) + 1).stream(), limit);
     }
 
     private TableList page(Stream<TableName> names, int limit) {

@@ -190,6 +190,19 @@ public final class FedcatClient implements AutoCloseable {
                 TableList.class);
     }
 
+    /**
+     * The first page of the tables that were created, or whose schema or sources changed, after a version. A node of an earlier release
+     * lists the other tables too.
+     */
+    public CompletableFuture<TableList> tablesDefinedAfter(long version, @Nullable String namespace, int limit) {
+        return caller.get(
+                new Query("/v1/tables")
+                        .with("defined_after", version)
+                        .with("namespace", namespace)
+                        .with("limit", limit),
+                TableList.class);
+    }
+
     /** The namespaces in which this client may read a table, in order. It does not list their other tables. */
     public CompletableFuture<List<String>> namespaces() {
         return namespacesAfter(null, new LinkedHashSet<>());

@@ -16,8 +16,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -160,6 +163,21 @@ public final class Tables {
                 visitor.accept(table.table());
             }
         });
+    }
+
+    /** The first of the wanted tables that were created, or whose definitions changed, after a version. It unpacks none. */
+    public SortedSet<TableName> definedAfter(long version, Predicate<TableName> wanted, int most) {
+        NavigableSet<TableName> first = new TreeSet<>();
+        live.byName().forEach((name, table) -> {
+            if (table.changedAt() > version
+                    && table.schemaId() > version
+                    && wanted.test(name)
+                    && first.add(name)
+                    && first.size() > most) {
+                first.pollLast();
+            }
+        });
+        return first;
     }
 
     public List<TableName> unpackedNames() {

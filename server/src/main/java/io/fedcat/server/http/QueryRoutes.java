@@ -39,8 +39,12 @@ public final class QueryRoutes {
     }
 
     private static Query tables(RouteParameters request) {
+        long definedAfter = orZero(request, "defined_after", Long.MAX_VALUE);
         if (request.number("per_namespace", 1, 1) == null) {
-            return page(Query.Kind.TABLES, request);
+            return Query.definedAfter(definedAfter, namespace(request), tableAfter(request), limit(request));
+        }
+        if (definedAfter > 0) {
+            throw ErrorCode.MALFORMED.exception("expected either defined_after or per_namespace; found both");
         }
         if (request.parameters().get("namespace") != null) {
             throw ErrorCode.MALFORMED.exception("expected either namespace or per_namespace; found both");
@@ -49,11 +53,15 @@ public final class QueryRoutes {
     }
 
     private static Query page(Query.Kind kind, RouteParameters request) {
+        return Query.page(kind, namespace(request), tableAfter(request), limit(request));
+    }
+
+    private static @Nullable String namespace(RouteParameters request) {
         String namespace = request.parameters().get("namespace");
         if (namespace != null) {
             Limits.identifier("a namespace", namespace);
         }
-        return Query.page(kind, namespace, tableAfter(request), limit(request));
+        return namespace;
     }
 
     private static Query history(RouteParameters request) {

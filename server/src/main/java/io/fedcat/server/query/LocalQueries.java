@@ -11,6 +11,7 @@ import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.report.ProgressList;
+import io.fedcat.model.report.TableList;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.server.monitor.TableMonitor;
@@ -61,11 +62,7 @@ public record LocalQueries(
             query.client().requireOfClient(catalog.level(), "a recovery");
         }
         return switch (query.kind()) {
-            case TABLES ->
-                json(
-                        query.isOnePerNamespace()
-                                ? catalog.onePerNamespace(query.pageAfter(), query.limit(), asker)
-                                : catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));
+            case TABLES -> json(tables(catalog, query, asker));
             case HEALTH ->
                 json(monitor.health()
                         .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker)));
@@ -89,6 +86,16 @@ public record LocalQueries(
             case FLAT_CUT_AT_PIN -> json(FlatCut.of(cutAtPin(catalog, query)));
             case BACKUP -> Backup.of(catalog, cluster, voterUrls.get(), System.currentTimeMillis())::write;
         };
+    }
+
+    private static TableList tables(Catalog catalog, Query query, Rights asker) {
+        if (query.isOnePerNamespace()) {
+            return catalog.onePerNamespace(query.pageAfter(), query.limit(), asker);
+        }
+        return query.onlyDefinedAfter() > 0
+                ? catalog.tablesDefinedAfter(
+                        query.onlyDefinedAfter(), query.name(), query.pageAfter(), query.limit(), asker)
+                : catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker);
     }
 
     private static Cut cutAtPin(Catalog catalog, Query query) {

@@ -63,6 +63,11 @@ public record Query(
         return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), null, 1, limit);
     }
 
+    /** A voter of an earlier release lists all tables for this too. */
+    public static Query definedAfter(long version, @Nullable String namespace, @Nullable TableName after, int limit) {
+        return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, -version, limit);
+    }
+
     public static Query restores(@Nullable TableName after, int limit) {
         return new Query(Kind.RESTORES, Stream.ofNullable(after).toList(), null, 0, limit);
     }
@@ -118,6 +123,11 @@ public record Query(
             case BACKUP, RESTORES -> asker.require(Privilege.ADMIN, Scope.ALL);
             default -> tables.forEach(table -> asker.require(Privilege.READ, table));
         }
+    }
+
+    /** Of a listing. It is 0 if that is of all tables. */
+    long onlyDefinedAfter() {
+        return Math.max(0, -version);
     }
 
     boolean isOnePerNamespace() {

@@ -1,6 +1,7 @@
 package io.fedcat.workers.pool;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.model.Limits;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.report.TableList;
 import java.util.ArrayList;
@@ -8,18 +9,22 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
-/** Notices between two long listings that a pool has lost its claims. A pool that dies loses all, so asking for one is enough. */
+/** Notices between two long listings that a pool has lost its claims, and which tables have been created or defined anew. */
 final class Sentry {
     private static final int MAX_ASKED_PER_LOOK = 32;
 
     private final FedcatClient client;
     private final List<List<TableList.Entry>> byPool;
+    private long seenVersion;
 
-    Sentry(FedcatClient client, Collection<TableList.Entry> listed) {
+    /** @param version that of the listing's first page */
+    Sentry(FedcatClient client, Collection<TableList.Entry> listed, long version) {
+        this.seenVersion = version;
         this.client = client;
         this.byPool = new ArrayList<>(listed.stream()
                 .filter(table -> table.pool() != null)
@@ -27,6 +32,26 @@ final class Sentry {
                 .values());
     }
 
+    /** Those since it last answered. It is empty if they fill a page, so that only a listing would show them all. */
+    Optional<List<TableList.Entry>> newDefinitions(List<TablePattern> patterns) {
+        long since = seenVersion;
+        String namespace = patterns.size() == 1 ? patterns.get(0).namespace() : null;
+        TableList page = client.tablesDefinedAfter(since, namespace, Limits.PAGE_SIZE)
+                .exceptionally(failure -> new TableList(since, List.of(), false))
+                .join();
+        if (page.tables().stream().anyMatch(table -> table.schemaId() <= since)) {
+            // The node is of an earlier release.
+            return Optional.of(List.of());
+        }
+        seenVersion = page.version();
+        return page.more()
+                ? Optional.empty()
+                : Optional.of(page.tables().stream()
+                        .filter(table -> patterns.stream().anyMatch(pattern -> pattern.matches(table.name())))
+                        .toList());
+    }
+
+    /** A pool that dies loses all its claims, so asking for one is enough. */
     boolean findsAnAbandonedTable() {
         Collections.rotate(byPool, MAX_ASKED_PER_LOOK);
         List<CompletableFuture<Boolean>> asked = byPool.stream()

@@ -138,9 +138,11 @@ public final class WorkerPool implements AutoCloseable {
         try (scheduler) {
             Duration pause = Duration.ZERO;
             long lookAtNanos = System.nanoTime();
-            Sentry sentry = new Sentry(client, List.of());
+            Sentry sentry = new Sentry(client, List.of(), 0);
             while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
-                if (System.nanoTime() - lookAtNanos < 0 && !sentry.findsAnAbandonedTable()) {
+                if (System.nanoTime() - lookAtNanos < 0
+                        && !sentry.findsAnAbandonedTable()
+                        && followDefinitions(sentry)) {
                     report();
                     continue;
                 }
@@ -151,7 +153,7 @@ public final class WorkerPool implements AutoCloseable {
                             ? Duration.ofNanos(REST_PER_LISTING * (System.nanoTime() - beganNanos))
                             : Duration.ZERO;
                     sentry = new Sentry(
-                            client, rest.isZero() ? List.of() : found.tables().values());
+                            client, rest.isZero() ? List.of() : found.tables().values(), found.version());
                     pause = look(found, rest) ? Duration.ZERO : LOOK_EVERY;
                     lookAtNanos = System.nanoTime() + (pause.isZero() ? 0 : rest.toNanos());
                 } catch (CatalogException e) {
@@ -179,7 +181,7 @@ public final class WorkerPool implements AutoCloseable {
     private boolean look(Listed found, Duration usableFor) {
         long staleAtNanos = System.nanoTime() + usableFor.toNanos();
         Map<TableName, TableList.Entry> listed = found.tables();
-        letGo(listed);
+        letGo(listed, held.keySet());
         dropped.collect(found.dropped());
         replan(listed);
         held.values().forEach(PooledTable::replaceLostJobs);
@@ -206,6 +208,25 @@ public final class WorkerPool implements AutoCloseable {
                 .filter(table -> !held.containsKey(table.name()))
                 .toList());
         return free.hasNext();
+    }
+
+    /** Does the same for the tables that were defined during a rest. Returns false if they are too many for that. */
+    private boolean followDefinitions(Sentry sentry) {
+        Optional<List<TableList.Entry>> news = sentry.newDefinitions(options.tables());
+        news.filter(tables -> !tables.isEmpty()).ifPresent(tables -> {
+            Map<TableName, TableList.Entry> listed = new HashMap<>();
+            tables.forEach(table -> listed.put(table.name(), table));
+            letGo(listed, listed.keySet());
+            replan(listed);
+            Iterator<TableList.Entry> free = tables.stream()
+                    .filter(table -> table.sources() > 0 && table.pool() == null)
+                    .iterator();
+            while (free.hasNext() && stop.getCount() > 0) {
+                report();
+                acquireNext(MAX_CLAIMS_PER_LOOK, free).forEach(this::adopt);
+            }
+        });
+        return news.isPresent();
     }
 
     private Map<TableName, CompletableFuture<Optional<Acquired>>> acquireNext(
@@ -282,9 +303,10 @@ public final class WorkerPool implements AutoCloseable {
         return offered;
     }
 
-    private record Listed(Map<TableName, TableList.Entry> tables, Set<TableList.Dropped> dropped) {}
+    private record Listed(Map<TableName, TableList.Entry> tables, Set<TableList.Dropped> dropped, long version) {}
 
     private Listed list() {
+        long version = Long.MAX_VALUE;
         Set<TableList.Dropped> waiting = new HashSet<>();
         Map<TableName, TableList.Entry> listed = new HashMap<>();
         for (TablePattern pattern : options.tables()) {
@@ -292,6 +314,7 @@ public final class WorkerPool implements AutoCloseable {
             TableList page;
             do {
                 page = await(client.tables(pattern.namespace(), after, Limits.PAGE_SIZE));
+                version = Math.min(version, page.version());
                 for (TableList.Entry table : page.tables()) {
                     after = table.name();
                     if (pattern.matches(table.name())) {
@@ -303,11 +326,11 @@ public final class WorkerPool implements AutoCloseable {
                     .filter(table -> pattern.matches(table.name()))
                     .forEach(waiting::add);
         }
-        return new Listed(listed, waiting);
+        return new Listed(listed, waiting, version);
     }
 
-    private void letGo(Map<TableName, TableList.Entry> listed) {
-        for (TableName table : List.copyOf(held.keySet())) {
+    private void letGo(Map<TableName, TableList.Entry> listed, Set<TableName> among) {
+        for (TableName table : among.stream().filter(held::containsKey).toList()) {
             TableList.Entry now = listed.get(table);
             PooledTable pooled = Objects.requireNonNull(held.get(table));
             if (now == null) {
@@ -330,7 +353,8 @@ public final class WorkerPool implements AutoCloseable {
     private void replan(Map<TableName, TableList.Entry> listed) {
         Map<TableName, CompletableFuture<Table>> definitions = new HashMap<>();
         held.forEach((table, pooled) -> {
-            if (Objects.requireNonNull(listed.get(table)).schemaId() > pooled.schemaId()
+            TableList.Entry now = listed.get(table);
+            if ((now != null && now.schemaId() > pooled.schemaId())
                     || (pooled.isDeclined() && LaneBudget.admits(pooled.charge(), pooled.id(), held.values()))) {
                 definitions.put(table, client.cut(table).thenApply(PinnedCut::table));
             }

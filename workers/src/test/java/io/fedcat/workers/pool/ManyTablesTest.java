@@ -16,9 +16,11 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleaseClaim;
@@ -88,6 +90,23 @@ class ManyTablesTest {
         try (WorkerPool pool = pool()) {
             awaitHeld(pool, 300);
 
+            assertThat(node.listings).hasValue(1);
+        }
+    }
+
+    @Test
+    void itTakesANewTableDuringItsRestWithoutAnotherListing(@TempDir Path dir) {
+        create("shop", 1, table -> filesIn(dir, table));
+        try (WorkerPool pool = pool()) {
+            awaitHeld(pool, 1);
+
+            TableList.Entry first =
+                    client.tables("shop", null, 1).join().tables().get(0);
+            client.submit(Commit.of("test", new DropTable(first.name(), first.schemaId())))
+                    .join()
+                    .orThrow();
+            create("shop", 3, table -> filesIn(dir.resolve("again"), table));
+            awaitHeld(pool, 3);
             assertThat(node.listings).hasValue(1);
         }
     }
