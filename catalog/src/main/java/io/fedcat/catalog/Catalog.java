@@ -116,7 +116,7 @@ public final class Catalog implements CatalogView {
         Outcomes outcomes = now.outcomes()
                 .remember(
                         kind,
-                        decision.lackedARight() ? attempt.keptPrivate() : attempt,
+                        decision.lackedARight(submit.request()) ? attempt.keptPrivate() : attempt,
                         decision.outcome(),
                         now.clockMs(),
                         now.budgets().capacity(),

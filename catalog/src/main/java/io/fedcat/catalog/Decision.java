@@ -9,6 +9,7 @@ import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.claim.ClaimKind;
@@ -67,13 +68,24 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         }
     }
 
-    /** Whether the sender asked for something that is not theirs. */
-    boolean lackedARight() {
+    /** Whether the sender asked for something that is not theirs, or that may yet become another's. */
+    boolean lackedARight(Request<?> request) {
+        if (state.level().has(FormatLevel.LEVEL_16) && namesWhatDoesNotExistYet(request)) {
+            return true;
+        }
         if (outcome instanceof Outcome.Refused<?> refused) {
             return refused.code() == ErrorCode.FORBIDDEN;
         }
         return outcome.orThrow() instanceof Receipt.Renewed renewed
                 && renewed.ended().stream().anyMatch(state.claims()::isLive);
+    }
+
+    private boolean namesWhatDoesNotExistYet(Request<?> request) {
+        ErrorCode refusal = outcome instanceof Outcome.Refused<?> refused ? refused.code() : null;
+        return refusal == ErrorCode.UNKNOWN_PIN
+                || ((refusal != null || request instanceof RenewClaims)
+                        && Permission.tokensOf(request)
+                                .anyMatch(token -> token > state.claims().lastToken()));
     }
 
     static Decision skipped(State state) {

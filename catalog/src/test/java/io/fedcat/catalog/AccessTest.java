@@ -55,6 +55,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -441,6 +442,33 @@ class AccessTest {
         assertThat(send(eve, id, take)).isEqualTo(toEve);
         assertRejected(send(ana, id, new TakePin("q", null, "ana", TTL_MS)), ErrorCode.ID_REUSED);
         assertRejected(send(principal("ida", ALTER, "tidewater"), id, commit), ErrorCode.ID_REUSED);
+    }
+
+    @Test
+    void norBySendingItsRequestBeforeThePinOrClaimExists() {
+        assertThat(answersAfterEarlyCopies())
+                .allSatisfy(answer -> assertThat(outcomeOf(answer)).isInstanceOf(Outcome.Saved.class));
+
+        f.catalog = new Fixture(FormatLevel.LEVEL_15).catalog;
+        answersAfterEarlyCopies().forEach(answer -> assertRejected(answer, ErrorCode.ID_REUSED));
+    }
+
+    private List<Answer> answersAfterEarlyCopies() {
+        Identity ana = principal("ana", WRITE, "tidewater");
+        Identity eve = principal("eve", WRITE, "tidewater");
+        List<Request<?>> guessed = List.of(
+                new RenewPin("p", TTL_MS),
+                new ReleasePin("p"),
+                new RenewClaims(List.of(1L)),
+                Commit.of("ana", publish(1)),
+                new ReleaseClaim(1));
+        Function<Identity, List<Answer>> sendAll = sender -> guessed.stream()
+                .map(request -> send(sender, new RequestId(f.now(), "step" + guessed.indexOf(request)), request))
+                .toList();
+        assertThat(sendAll.apply(eve)).hasOnlyElementsOfType(Answer.Decided.class);
+        submit(ana, new TakePin("p", null, "ana", TTL_MS)).orThrow();
+        assertThat(claim(ana, "log", ClaimKind.WRITE)).isEqualTo(1);
+        return sendAll.apply(ana);
     }
 
     @Test

@@ -373,7 +373,7 @@ class BudgetTest {
     @Test
     void anIdThatTheBudgetPushedOutIsForgottenForEveryPrincipal() {
         limitTo(NO_LIMIT, 16 * MIB);
-        Request<?> small = new RenewClaims(List.of(1L));
+        Request<?> small = new RenewClaims(List.of(0L));
         Request<?> large = new RenewClaims(
                 LongStream.range(-RenewClaims.MAX_TOKENS, 0).boxed().toList());
         RequestId id = new RequestId(f.now(), "once");

@@ -21,12 +21,15 @@ import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RenewClaims;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Decides whether a write is its sender's to make. Like fencing, this happens in log order, so nothing applies under a
@@ -36,7 +39,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables,
     public void require(Request<?> request) {
         RequiredGrants.check(rights, request);
         if (request instanceof Commit commit) {
-            commit.changes().forEach(this::requireClaimsOf);
+            commit.changes().forEach(change -> forEachToken(change, this::requireHolder));
             commit.changes().forEach(this::requireToAddLanes);
             commit.changes().forEach(this::requireToFollow);
         } else if (request instanceof AcquireClaim claim) {
@@ -62,12 +65,23 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables,
         return rights.owns(claim.principal()) && rights.has(RequiredGrants.toHold(claim.kind()), claim.table());
     }
 
-    private void requireClaimsOf(Change change) {
+    /** Those of all the claims that a request names. */
+    public static LongStream tokensOf(Request<?> request) {
+        if (request instanceof Commit commit) {
+            return commit.changes().stream().mapMultiToLong(Permission::forEachToken);
+        }
+        if (request instanceof RenewClaims renewal) {
+            return renewal.tokens().stream().mapToLong(token -> token);
+        }
+        return request instanceof ReleaseClaim release ? LongStream.of(release.token()) : LongStream.empty();
+    }
+
+    private static void forEachToken(Change change, LongConsumer visitor) {
         if (change instanceof Fenced fenced) {
-            requireHolder(fenced.token());
+            visitor.accept(fenced.token());
         }
         if (change instanceof HandOff handOff && handOff.into() instanceof Destination.ToRows rows) {
-            requireHolder(rows.token());
+            visitor.accept(rows.token());
         }
     }
 
