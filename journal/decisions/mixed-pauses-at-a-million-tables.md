@@ -22,3 +22,5 @@ We had expected a sixth of the length, and got half. That is still above what fo
 ## Not built
 
 Followers could remember long pauses for minutes. That would spare elections which cost less than the pauses that they replace, and would slow each real failover of a large catalog by half a second.
+
+[It has since been built](../bugs/catalog/a-leaders-regular-pauses-bring-elections.md), for pauses that have cost an election.

@@ -1,6 +1,6 @@
 # A client's own writes cost it its claim
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: K31, suspects/61.
+Date: 2027-01-09. Area: catalog. Status: fixed. Ids: K31, suspects/61.
 
 Found while testing [that writes end in time](a-write-outlived-its-timeout.md) on starved voters.
 
@@ -9,4 +9,10 @@ Found while testing [that writes end in time](a-write-outlived-its-timeout.md) o
 **Cause,** from reading the code. A renewal passes the client's window and the leader's queue, but shares its stream with the commits. A write that times out gives up its place
 in the window although the node has yet to read it, so ever more can stand before a renewal.
 
-**Tried.** Freeing the client's thread from its overdue writes did not keep the claim. A window that shrinks after timeouts, or a stream for renewals alone, was not tried.
+**Tried.** Freeing the client's thread from its overdue writes did not keep the claim.
+
+**Fix.** Once 64 KiB of calls are unanswered on a stream, renewals of claims and pins to that node go on a second one.
+
+**Test.** `NodeConnectionsTest.aRenewalDoesNotStandBehindWritesThatTheNodeHasYetToRead`. The client with 5,000 large writes now keeps its claim.
+
+**Cost.** One more connection for such a client. Its commits fare no better: of 96,000, all but 141 ended unknown.

@@ -1,6 +1,6 @@
 # A flipped bit in memory was served
 
-Date: 2027-01-09. Area: catalog. Status: open. Ids: suspects/25, K22.
+Date: 2027-01-09. Area: catalog. Status: open. Ids: suspects/30, suspects/25, K22.
 
 Recorded as a limit of [the running hash](../../decisions/running-hash.md#limits), and shown by a script that changes a byte of the heap.
 
@@ -14,5 +14,20 @@ Recorded as a limit of [the running hash](../../decisions/running-hash.md#limits
 
 **Cost.** Four bytes for each such table, and one pass over up to 4 KiB for each use. Not measured.
 
-**Still open.** A busy or large table is a graph of objects, and so are claims, pins, and the bounds of a packed table's last publishes. The JVM copies those with no check, and a flipped reference or number reads as any other.
-Comparing the voters' tables in the background would find such a bit only after it has been served. Only a cut that two nodes answer alike would not, at twice the cost of every cut. Neither was built. ECC memory covers all of this.
+## Busy and large tables
+
+Those are graphs of objects, and had no checksum. A cut showed a column under another name.
+
+**Fix.** Each part that versions share has its own sum: a chunk of columns, fields or marks, a chunk of 64 lanes, a manifest. It is checked whenever the part is encoded or copied, so a commit gives no damaged part a new sum.
+`CheckedTable` sums a table's other names and numbers, on voters and read replicas. The encodings that a node keeps, the history in its heap, pins and notes have sums too.
+
+**Not built.** One sum for a whole table would cost each publish and each warm cut a pass over all its lanes and manifests. Comparing voters in the background finds a bit only after it was served.
+
+**Test.** `DamagedMemoryTest.aFlippedBitInABusyTableIsNeverServed` and `noCommitGivesAFlippedBitANewChecksum`.
+
+**Cost.** Eight bytes for each 64 lanes and each manifest, and about 70 for a busy table. Each use reads the parts that it touches once more, in clients too.
+
+## Still open
+
+Claims, grants, outcomes, row counts, what only the rules keep of a table, and the indexes have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome. No fix of those was tried.
+No program can notice a bit that flips after its last check, as in a reply's buffer, or one in its own code. ECC memory covers all of this.

@@ -1,6 +1,6 @@
 # Strangers used up a node's connections
 
-Date: 2027-01-09. Area: security. Status: open. Ids: K26, suspects/60.
+Date: 2027-01-09. Area: security. Status: fixed. Ids: K26.
 
 Found by reading the documents, which named it as a limit, and then shown on a secured node.
 
@@ -15,4 +15,4 @@ The setting was also counted only after the handshake.
 
 **Cost.** A secured node leaves a sixteenth of its clients' files for connections that are closing. Connections in their handshake count towards the setting.
 
-**Still open.** Handshakes, parsing and cuts have no quota of processor time, and socket buffers have no budget. No fix of those was tried.
+[One principal could also slow the others](a-principals-large-writes-slowed-the-others.md).

@@ -1,8 +1,8 @@
 # A pool of many tables noticed changes late
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: K34, nodes/61.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: K34, nodes/61.
 
-Found by reading the pool after [a run with a million tables](../../runs/chores-at-a-million-tables.md). Abandoned tables are fixed, and new ones are not.
+Found by reading the pool after [a run with a million tables](../../runs/chores-at-a-million-tables.md).
 
 **How it showed.** Among 10,002 tables whose listing took 6 s, a table that another pool had lost was still without one after 45 s. Claiming 300 free tables took three listings.
 
@@ -14,4 +14,15 @@ Found by reading the pool after [a run with a million tables](../../runs/chores-
 
 **Cost.** Up to 32 small requests a second from a resting pool.
 
-**Still open.** A takeover still waits for one listing, which is 20 s for a million tables. A new table, or a changed definition, waits for the rest too. The catalog would have to say which tables have changed, and that was not tried.
+## New tables
+
+**How it showed.** Among 200,000 tables, a new one had no pool for 30 s. A changed definition waited as long.
+
+**Fix.** A listing takes `defined_after`, and then has only the tables whose schema ids are above that version. A resting pool asks for those each second. The new table now waits for 1 s.
+A node of an earlier release ignores the parameter, and the pool then rests as before.
+
+**Test.** `ManyTablesTest.itTakesANewTableDuringItsRestWithoutAnotherListing`.
+
+**Cost.** For each resting pool, a voter looks at every table's version once a second.
+
+A takeover still waits for one listing, which is 20 s for a million tables. A dropped table's workers idle until the rest ends.
