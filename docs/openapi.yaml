@@ -1749,6 +1749,30 @@ components:
       properties:
         since: {$ref: "#/components/schemas/Version", description: The first version that is covered.}
         recent: {$ref: "#/components/schemas/Retention", description: Its `stores` cover only the versions from `since` on.}
+        pinned:
+          description: How far the pins reach into the table's logs and row stores. A collector frees cached files by it.
+          type: object
+          required: [retention_ms]
+          properties:
+            retention_ms: {$ref: "#/components/schemas/Number", description: How long a cut is pinned by being served.}
+            more: {type: boolean, description: Versions after the listed ones have named pins too.}
+            oldest:
+              description: Up to 16 of the oldest versions that have a named pin.
+              type: array
+              items:
+                type: object
+                required: [version]
+                properties:
+                  version: {$ref: "#/components/schemas/Version"}
+                  known: {type: boolean, description: "Without it, the version is from before `since`, and may show any row."}
+                  ends:
+                    type: array
+                    items:
+                      type: object
+                      required: [source, end]
+                      properties:
+                        source: {type: string}
+                        end: {$ref: "#/components/schemas/LaneVector"}
     CatalogId:
       description: Drawn at random by a new cluster, and kept by a restore. Stores keep each catalog's data under its id.
       type: string

@@ -9,6 +9,7 @@ import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.catalog.outcomes.Attempt;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Backups;
+import io.fedcat.catalog.retention.PinnedEnds;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.Authorship;
@@ -389,9 +390,13 @@ public final class Catalog implements CatalogView {
         TableState newest = state.tables().find(name);
         long first = newest != null && horizon < since && since <= version() ? since : horizon;
         StoreUse use = new StoreUse(newest, gathered);
+        PinnedEnds pinned = new PinnedEnds(state.pins(), gathered);
         List<Retention.Departed> departed = state.tables().departures().of(name, state.freeable());
         if (!state.tables().departures().has(name) || state.tables().hasHistory(name)) {
-            timeline(name).forEachSince(first, use::add);
+            timeline(name).forEachSince(first, table -> {
+                use.add(table);
+                pinned.add(table);
+            });
         }
         if (first > horizon && use.sourcesChanged()) {
             return retentionSince(name, horizon, gathered);
@@ -409,7 +414,8 @@ public final class Catalog implements CatalogView {
                         departed,
                         id(),
                         newest == null ? List.of() : Sharers.of(newest.table(), state.tables()),
-                        isCollectionPaused()));
+                        isCollectionPaused()),
+                pinned.result(first, state.horizon().retentionMs()));
     }
 
     /** Whether the horizon has passed the newest backup. */

@@ -147,6 +147,11 @@ public final class Pins {
         return byVersion.isEmpty() ? Long.MAX_VALUE : intact(byVersion.first()).version();
     }
 
+    /** The lowest pinned versions, each once and in order. */
+    List<Long> oldestVersions(int most) {
+        return byVersion.stream().map(Pin::version).distinct().limit(most).toList();
+    }
+
     /** Whether one of these keeps all the history that this pin would, for as long. */
     public boolean outlast(Pin pin) {
         for (Pin live : byVersion) {

@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.toList;
 import io.fedcat.model.table.LaneVector;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's {@link Retention}, kept up to date from {@link RetentionUpdate}s. A collector that holds it makes the catalog
@@ -17,12 +19,15 @@ import java.util.stream.Stream;
  * retention would, and may name more for a while.
  */
 public final class IncrementalRetention {
-    public static final IncrementalRetention NONE = new IncrementalRetention(List.of());
+    public static final IncrementalRetention NONE = new IncrementalRetention(List.of(), null);
 
     /** Newest first. Each slice begins at the version where the next older slice ends. */
     private final List<Retention> slices;
 
-    private IncrementalRetention(List<Retention> slices) {
+    private final @Nullable PinnedRows pinned;
+
+    private IncrementalRetention(List<Retention> slices, @Nullable PinnedRows pinned) {
+        this.pinned = pinned;
         this.slices = slices;
     }
 
@@ -47,8 +52,15 @@ public final class IncrementalRetention {
         Retention recent = update.recent();
         Stream<Retention> stillNeeded =
                 slices.stream().takeWhile(slice -> !update.reachesHorizon() && slice.version() > recent.horizon());
+        PinnedRows now = update.pinned();
         return new IncrementalRetention(
-                Stream.concat(Stream.of(recent), stillNeeded).toList());
+                Stream.concat(Stream.of(recent), stillNeeded).toList(),
+                now == null || pinned == null ? now : now.completedBy(pinned));
+    }
+
+    /** As of the newest update. It is empty if that came from an earlier release. */
+    public Optional<PinnedRows> pinned() {
+        return Optional.ofNullable(pinned);
     }
 
     /** What the collector must keep, as of the newest update. There must have been an update. */

@@ -11,13 +11,11 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
@@ -55,6 +53,7 @@ public final class Collector extends Worker {
     private final TableClient catalog;
     private final Salvages salvages;
     private final CopyCheck copies;
+    private final CacheUpkeep cache;
     private final StrandedHolds stranded;
 
     private final Set<Retention.Departed> vacated = new HashSet<>();
@@ -65,14 +64,12 @@ public final class Collector extends Worker {
     /** In this round. */
     private final Set<String> collected = new HashSet<>();
 
-    private @Nullable FileStore cacheHome;
-    private @Nullable CacheCollector cache;
-
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
         this.catalog = new TableClient(context);
         this.salvages = new Salvages(context);
         this.copies = new CopyCheck(context);
+        this.cache = new CacheUpkeep(context, catalog);
         this.stranded = new StrandedHolds(context);
     }
 
@@ -144,32 +141,8 @@ public final class Collector extends Worker {
     }
 
     private void collectCacheAndKeepRoom(Table table, Retention retention) {
-        TableCache.homeOf(table).ifPresent(home -> collectCache(table, home, retention.horizon()));
+        TableCache.homeOf(table).ifPresent(home -> cache.collect(table, home, retention.horizon()));
         table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
-    }
-
-    private void collectCache(Table table, Source home, long horizon) {
-        try {
-            long bytes = cacheCollector(table, home).collect(catalog::retention)
-                    + context.stores()
-                            .files(table, home)
-                            .cache()
-                            .deleteOfEndedSchemas(table.schema().id(), horizon);
-            if (bytes > 0) {
-                context.report(Step.COLLECTED, home.name(), bytes, "freed %d bytes of the cache".formatted(bytes));
-            }
-        } catch (StoreException e) {
-            context.reportFailure(e);
-        }
-    }
-
-    private CacheCollector cacheCollector(Table table, Source home) {
-        FileStore store = context.stores().files(table, home);
-        if (cache == null || !store.equals(cacheHome)) {
-            cacheHome = store;
-            cache = new CacheCollector(store.cache(), CacheCollector.DEFAULT_GRACE);
-        }
-        return cache;
     }
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */

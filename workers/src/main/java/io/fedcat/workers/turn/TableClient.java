@@ -15,6 +15,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.retention.IncrementalRetention;
+import io.fedcat.model.retention.PinnedRows;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
@@ -87,6 +88,16 @@ public final class TableClient {
     public Retention retention() {
         retained = await(context.client().retention(context.table(), retained));
         return retained.total();
+    }
+
+    /** As of the last {@link #retention}. */
+    public Optional<PinnedRows> pinned() {
+        return retained.pinned();
+    }
+
+    /** Makes the next {@link #retention} read all retained history again. */
+    public void forgetRetention() {
+        retained = IncrementalRetention.NONE;
     }
 
     /**

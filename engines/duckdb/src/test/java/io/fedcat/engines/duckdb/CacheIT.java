@@ -14,6 +14,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.retention.PinnedRows;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.CatalogId;
@@ -30,6 +31,7 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.FreshRows;
+import io.fedcat.stores.cache.PinnedFiles;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
@@ -54,11 +56,15 @@ import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the cache saves, by counted work, and how long its files stay. {@link CacheModelIT} checks its answers. */
 class CacheIT {
@@ -448,6 +454,44 @@ class CacheIT {
                         new Retention.Departed(
                                 cut.changedAt() + 1, 0, cut.id(), FILES, files.kind(), files.location()));
         assertThat(table.cacheFiles("files")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNamedPinKeepsOnlyTheReplacedFilesThatHaveItsRows(boolean byAFront) {
+        TestTable table = CATALOG.create("t.pinned_" + byAFront, "note string");
+        table.put(ROWS, 0, 10, id -> Map.of());
+        Table cut = table.cut().table();
+        TableCache cache = CATALOG.stores().cache(cut);
+        if (!byAFront) {
+            render(table);
+        }
+        Path replaced = Path.of(cache.complete(cut).files().get(0).path());
+        cache.awaitUpkeep();
+        CacheDirectory directory =
+                CATALOG.stores().files(cut, cut.source(FILES)).cache();
+        directory.listIndexes().forEach(directory::deleteIndex);
+        // Each round has a new collector, and the horizon stands still.
+        Consumer<PinnedRows> collect = pins -> IntStream.range(0, 2)
+                .forEach(round -> new CacheCollector(directory, Duration.ZERO)
+                        .collect(
+                                () -> retention(1000, 1),
+                                () -> Optional.of(
+                                        new PinnedFiles(directory, Projection.all(cut, cut.source(FILES)), pins))));
+        List<PinnedRows.End> ends =
+                List.of(new PinnedRows.End(ROWS, cut.source(ROWS).lanes().end()));
+        PinnedRows.Version withoutRows = new PinnedRows.Version(1, true, List.of());
+
+        for (PinnedRows keeping : List.of(
+                new PinnedRows(3_600_000, List.of(), false),
+                new PinnedRows(0, List.of(withoutRows, new PinnedRows.Version(2, true, ends)), false),
+                new PinnedRows(0, List.of(withoutRows, new PinnedRows.Version(2, false, List.of())), false),
+                new PinnedRows(0, List.of(withoutRows), true))) {
+            collect.accept(keeping);
+            assertThat(replaced).as("under %s", keeping).exists();
+        }
+        collect.accept(new PinnedRows(0, List.of(withoutRows, new PinnedRows.Version(1001, true, ends)), true));
+        assertThat(replaced).doesNotExist();
     }
 
     @Test

@@ -73,6 +73,9 @@ public interface CacheDirectory {
     /** Whether its name says that its rows are in the order of their lanes and positions. No name is signed, so that of a file with a digest says nothing. */
     boolean isSorted(DataFile file);
 
+    /** The file of this name, by its footer. It is empty unless it is one of cached rows. */
+    Optional<DataFile> withRows(String fileName, long bytes);
+
     /** For every row of a file, its lane and its position, as two columns. */
     BatchReader readPlaces(DataFile file);
 

@@ -24,6 +24,7 @@ import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.CachedRows;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.SignedFile;
 import io.fedcat.stores.row.BatchReader;
@@ -242,6 +243,16 @@ final class IcebergCache implements CacheDirectory {
     @Override
     public boolean isSorted(DataFile file) {
         return file.digest().isEmpty() && Layout.nameOf(file.path()).contains(SORTED + ".");
+    }
+
+    @Override
+    public Optional<DataFile> withRows(String fileName, long bytes) {
+        if (!fileName.endsWith(".parquet") || fileName.contains(".deletes.")) {
+            return Optional.empty();
+        }
+        String path = pathOf(fileName);
+        return Optional.of(
+                new DataFile(path, OwnFooter.of(io.newInputFile(path, bytes)).rows(), bytes, Map.of()));
     }
 
     @Override

@@ -66,7 +66,7 @@ final class Races {
                 for (int round = 0; round < GRACES_WAITED; round++) {
                     job.attempt(renderer::round);
                     job.attempt(collector::round);
-                    // A commit, since nothing is freed in an idle catalog.
+                    // A commit, so that the horizon moves.
                     new ChangeLayout().take(world);
                     world.machine().calm();
                     job.sleep(CacheCollector.DEFAULT_GRACE);
