@@ -1,5 +1,6 @@
 """PyIceberg is refused the tables that it would misread, and no others."""
 
+import functools
 import unittest
 
 import polars as pl
@@ -8,6 +9,11 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.table import Table
 
 import rig
+
+
+@functools.cache
+def without_copies() -> rig.Rig:
+    return rig.Rig("-Dfedcat.front.copied-mib=0")
 
 
 def load(front: rig.Rig, table: str, *allowed: str) -> Table:
@@ -52,7 +58,7 @@ class RefusedTest(unittest.TestCase):
         self.assertEqual(load(front, table).scan().to_arrow().to_pylist(), [{"id": 1, "n": None, "legs": None}])
 
     def test_old_files_that_are_too_large_to_copy(self) -> None:
-        front = rig.Rig("-Dfedcat.front.copied-mib=0")
+        front = without_copies()
         table = front.create("large", {"id": "long", "i": "int", "route": "struct<port: string>"})
         front.run("sql", f"INSERT INTO {table} (id) VALUES (1)")
         self.assertEqual(ids(load(front, table)), [1])
@@ -74,3 +80,21 @@ class RefusedTest(unittest.TestCase):
         self.assertEqual(ids(load(front, table)), [9])
         front.run("schema", "widen-column", table, "i", "long")
         self.assert_refused(load(front, table), "old files")
+
+    def test_an_added_list_needs_no_copy_of_the_cache(self) -> None:
+        front = without_copies()
+        table = front.create("cached", {"id": "long"})
+        front.run("ingest", table, "--source", "rows", stdin='{"id": 1}\n')
+        front.run("renderer", table, "--once")
+        front.run("schema", "add-column", table, "tags", "list<string>")
+        self.assertEqual(load(front, table).scan().to_arrow().to_pylist(), [{"id": 1, "tags": None}])
+        front.run("schema", "add-column", table, "n", "long")
+        self.assert_refused(load(front, table), "old files")
+
+    def test_a_rewrite_gives_polars_a_list_that_was_added_to_a_struct(self) -> None:
+        front = without_copies()
+        table = front.create("inner", {"id": "long", "route": "struct<port: string>"})
+        front.run("sql", f"INSERT INTO {table} (id) VALUES (1)")
+        front.run("schema", "add-field", table, "route.legs", "list<struct<x: int>>")
+        rig.until(lambda: "compacted" in front.run("folder", table, "--rewrite", "--once", "--json"), "no file was written again")
+        self.assertEqual(pl.scan_iceberg(load(front, table)).filter(pl.col("route").is_null()).collect()["id"].to_list(), [1])

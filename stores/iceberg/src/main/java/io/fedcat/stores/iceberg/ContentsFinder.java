@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,9 +50,7 @@ final class ContentsFinder {
     private final long mostCopiedBytes;
     private final LiveMisreads live = new LiveMisreads();
     private final MisreadValueFinder convertedValues = new MisreadValueFinder();
-    private final Map<String, Optional<ConvertedCopy>> outdated = new HashMap<>();
-    private long outdatedUnderSchema;
-    private final Copies cachedCopies = new Copies(1, Duration.ofSeconds(1));
+    private final OutdatedCache outdated = new OutdatedCache();
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
     private final Copies fileCopies = new Copies(4, Duration.ZERO);
@@ -104,13 +101,10 @@ final class ContentsFinder {
                 .toList();
         misread.addAll(cachedValues.inEach(store.io(), cached, FileField.of(columns)));
         List<FileField> fields = FileField.of(columns).subList(0, columns.size());
-        Map<CachedFile, ConvertedCopy> old =
-                forPython ? outdatedAmong(fitting.files(), table.schema().id(), store, fields) : Map.of();
-        boolean areTooLarge = !old.isEmpty()
-                && old.keySet().stream().mapToLong(CachedFile::bytes).sum() >= mostCopiedBytesOf(table);
-        Map<String, CachedFile> present = old.isEmpty() || areTooLarge
-                ? Map.of()
-                : presentCopiesOf(old, table.schema().id(), store);
+        OutdatedCache.Served old = forPython
+                ? outdated.serve(fitting.files(), table.schema().id(), store, fields, mostCopiedBytesOf(table))
+                : OutdatedCache.Served.AS_IT_IS;
+        Map<String, CachedFile> present = old.copies();
         misread.addAll(convertedValues.in(store.io(), convertedAmong(served, copies, present.values()), fields));
         SnapshotContents.Base base = new SnapshotContents.Base(
                 table,
@@ -122,7 +116,7 @@ final class ContentsFinder {
                 copies,
                 present,
                 misfits,
-                listsOldFiles || areTooLarge);
+                listsOldFiles || old.listsOldFiles());
         if (base.age().compareTo(SLOW) > 0) {
             LOG.log(
                     System.Logger.Level.INFO,
@@ -153,39 +147,6 @@ final class ContentsFinder {
         return Stream.concat(ofStored, ofCached.stream().map(CachedFile::path))
                 .distinct()
                 .collect(Collectors.toMap(path -> path, path -> () -> List.of(path)));
-    }
-
-    /** The cached files that were written under an earlier schema and need a copy. */
-    private Map<CachedFile, ConvertedCopy> outdatedAmong(
-            List<CachedFile> files, long schemaId, IcebergStore store, List<FileField> fields) {
-        List<CachedFile> earlier = files.stream()
-                .filter(file -> store.cache().versionOf(file.name()) < schemaId)
-                .toList();
-        if (outdatedUnderSchema != schemaId) {
-            outdated.clear();
-            outdatedUnderSchema = schemaId;
-        }
-        outdated.keySet().retainAll(earlier.stream().map(CachedFile::path).collect(Collectors.toSet()));
-        Map<CachedFile, ConvertedCopy> wanted = new LinkedHashMap<>();
-        earlier.forEach(file -> outdated.computeIfAbsent(
-                        file.path(), path -> ConvertedCopy.ifOutdated(store.io(), file.listed(), fields))
-                .ifPresent(copy -> wanted.put(file, copy)));
-        return wanted;
-    }
-
-    /** What to list for those, by their paths. */
-    private Map<String, CachedFile> presentCopiesOf(
-            Map<CachedFile, ConvertedCopy> wanted, long schemaId, IcebergStore store) {
-        Map<UUID, Stored> stored = cachedCopies.of(
-                List.copyOf(wanted.values()), store.icebergCache().listRenumbered(schemaId), store, schemaId);
-        Map<String, CachedFile> copies = new HashMap<>();
-        wanted.forEach((file, copy) -> {
-            Stored at = Objects.requireNonNull(stored.get(copy.digest()));
-            copies.put(
-                    file.path(),
-                    new CachedFile(at.path(), file.rows(), at.bytes(), file.metrics(), file.omissions(), ""));
-        });
-        return copies;
     }
 
     private long mostCopiedBytesOf(Table table) {

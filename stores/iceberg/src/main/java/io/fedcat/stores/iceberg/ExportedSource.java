@@ -79,7 +79,7 @@ final class ExportedSource {
         this.io = io;
         this.layout = store.layout();
         this.footers = new FooterScrubber(io, layout);
-        this.outdated = new MisreadFiles(layout, true);
+        this.outdated = new MisreadFiles(layout, FileField::filterableIn);
         this.misread = new MisreadFiles(layout);
         this.attachedFiles = store.attachedFiles();
     }

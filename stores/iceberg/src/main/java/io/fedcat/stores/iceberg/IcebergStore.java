@@ -106,7 +106,7 @@ final class IcebergStore implements FileStore {
         this.attachedFiles = new AttachedFiles(io, manifests);
         this.deadFiles = new IcebergDeadFiles(io, layout, this::admit);
         this.readBack = new ReadBack(io, layout);
-        this.misread = new MisreadFiles(layout, true);
+        this.misread = new MisreadFiles(layout, FileField::neededByFiltersOn);
         this.confirmations = new Confirmations(io, layout);
         this.editNotes = new EditNotes(io, layout, tenancy.restoredAt(), this::admit);
         this.takeovers = new Takeovers(io, layout, tenancy.restoredAt(), fence, cache, deadFiles, editNotes);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -24,7 +25,7 @@ final class MisreadFiles {
     private record Entry(DataFile file, boolean mayBeOutdated) {}
 
     private final Layout layout;
-    private final boolean withOutdated;
+    private final UnaryOperator<List<FileField>> requiredOf;
     private List<FileField> judgedFields = List.of();
 
     /** By manifest, the files that are known to be sound. A fold lists the same files in another manifest. */
@@ -34,12 +35,12 @@ final class MisreadFiles {
     private final Map<String, Misread> unsound = new HashMap<>();
 
     MisreadFiles(Layout layout) {
-        this(layout, false);
+        this(layout, columns -> List.of());
     }
 
-    /** @param withOutdated whether to find also the files from before a field was added or widened, which PyIceberg and Polars misread */
-    MisreadFiles(Layout layout, boolean withOutdated) {
-        this.withOutdated = withOutdated;
+    /** @param requiredOf gives those scalars of the columns that a file must have in their very types, for PyIceberg or Polars */
+    MisreadFiles(Layout layout, UnaryOperator<List<FileField>> requiredOf) {
+        this.requiredOf = requiredOf;
         this.layout = layout;
     }
 
@@ -52,7 +53,7 @@ final class MisreadFiles {
         List<FileField> fields = columns.stream()
                 .filter(field -> Misreadings.canOccurIn(field.type().kind(), !own || wasInt(field, written)))
                 .toList();
-        List<FileField> required = withOutdated ? FileField.filterableIn(columns) : List.of();
+        List<FileField> required = requiredOf.apply(columns);
         List<FileField> judged =
                 Stream.concat(fields.stream(), required.stream()).toList();
         if (!judged.equals(judgedFields)) {

@@ -82,6 +82,13 @@ public record FileField(int id, String name, ColumnType type) {
                 .toList();
     }
 
+    /** The {@linkplain #scalarsOf scalars} of all but lists and maps that are columns. Polars may fail a filter on a struct that lacks one. */
+    public static List<FileField> neededByFiltersOn(List<FileField> columns) {
+        return scalarsOf(columns.stream()
+                .filter(column -> column.type.children().isEmpty() || !Leaf.repeats(column.type))
+                .toList());
+    }
+
     /** The fields that are columns of a batch. The others are its origins. */
     static List<FileField> withoutOrigin(List<FileField> fields) {
         return fields.subList(0, fields.size() - ORIGIN.size());
