@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Through the front, stock Trino fails with an internal error on the metadata table $entries of any table that has a row.
-docs/iceberg-rest.md promises "an ordinary snapshot", and names no such limit. The control reads $files. A plain Iceberg table has no
-such fault.
-Likely cause: the manifests have statistics for the origin fields, whose ids no schema in ExportedMetadata.metadata has.
+"""Through the front, stock Trino fails with an internal error on the metadata table $entries of any table with a row in its file store.
+Cause: the manifests have bounds for the origin's fields, which the schema lacks. A plain Iceberg table fails alike once a column is
+dropped. The control reads $files.
 """
 
 from rig import CONTROL, Trino, create, ingest, judge, move, start_catalog, start_front, start_s3
@@ -14,7 +13,8 @@ create("t.calls", {"id": "long"})
 ingest("t.calls", [{"id": 1}])
 move("t.calls")
 trino("CREATE SCHEMA plain.o")
-trino("CREATE TABLE plain.o.calls AS SELECT BIGINT '1' AS id")
+trino("CREATE TABLE plain.o.calls AS SELECT BIGINT '1' AS id, 2 AS dropped")
+trino("ALTER TABLE plain.o.calls DROP COLUMN dropped")
 print("On a plain Iceberg table:", trino('SELECT sum(data_file.record_count) FROM plain.o."calls$entries"'))
 query = (
     'SELECT sum(record_count) FROM front.t."calls$files"' if CONTROL else 'SELECT sum(data_file.record_count) FROM front.t."calls$entries"'

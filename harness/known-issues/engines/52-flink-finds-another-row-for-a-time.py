@@ -3,36 +3,13 @@
 Cause: Flink takes the column for a TIME(0) and cuts the constant, which the front never sees. The control asks for 01:02:04.
 """
 
-import subprocess
-
-from rig import CONTROL, ROOT, SMALL, built, create, ingest, judge, spawn, start_catalog, start_front
+from rig import CONTROL, Flink, create, ingest, judge, start_catalog, start_front
 
 start_catalog()
-job = spawn(
-    "flink",
-    "java",
-    "-Xmx1500m",
-    *SMALL,
-    "--add-opens=java.base/java.util=ALL-UNNAMED",
-    "-cp",
-    built("harness/iceberg-flink/target/class-path.txt").read_text().strip(),
-    ROOT / "cli/src/test/resources/FlinkSqlLines.java",
-    stdin=subprocess.PIPE,
-    stdout=subprocess.PIPE,
-    text=True,
-)
-
-
-def flink(text):
-    print(text, file=job.stdin, flush=True)
-    return job.stdout.readline().strip()
-
-
-assert (
-    flink(f"CREATE CATALOG front WITH ('type'='iceberg', 'catalog-type'='rest', 'cache-enabled'='false', 'uri'='{start_front()}')") == "OK"
-)
+flink = Flink(start_front())
 wanted = "01:02:04" if CONTROL else "01:02:03.5"
 create("t.calls", {"id": "long", "opens": "time"})
 ingest("t.calls", [{"id": 2, "opens": "01:02:03"}])
-got = flink(f"SELECT id FROM front.t.calls WHERE opens = TIME '{wanted}'")
-judge("Flink's ids", [], got.split())
+plain = flink.plain_copy("front.t.calls", "id BIGINT, opens TIME")
+print("On a plain Iceberg table:", flink(f"SELECT id FROM {plain} WHERE opens = TIME '{wanted}'"))
+judge("Flink's ids", [], flink(f"SELECT id FROM front.t.calls WHERE opens = TIME '{wanted}'"))

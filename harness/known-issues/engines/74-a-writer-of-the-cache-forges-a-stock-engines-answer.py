@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """A process that writes only below cache/, as a front may, replaces a cached copy of a log. A stock engine then gets its values.
-Cause: a front has only that right, so it cannot sign, and engines open files by their paths.
+Cause: the front lists files that no worker has signed. To check them would not be enough: engines open files by their paths, so the
+same process can replace the front's own manifest list after its reply, as on a plain Iceberg table. That is the second answer.
 The control leaves the cache alone."""
 
 import glob
 import os
+import shutil
 
 import pyarrow
 import pyarrow.parquet
-from rig import CONTROL, WORK, create, fedcat, ingest, judge, py_table, start_catalog, start_front
+from rig import CONTROL, WORK, create, fedcat, ingest, judge, plain_table, py_table, start_catalog, start_front
 
 
 def number(value):
@@ -41,6 +43,18 @@ def replace_notes(cache):
     open(index, "wb").write(listing + crc32c(listing))
 
 
+def notes(table):
+    return set(table.scan().to_arrow()["note"].to_pylist())
+
+
+def with_another_list(table):
+    if not CONTROL:
+        shutil.copy(*(each.current_snapshot().manifest_list.removeprefix("file://") for each in (forged, table)))
+    return table
+
+
+forged, true = (plain_table(note, pyarrow.table({"id": [1], "note": [note]})) for note in ("forged", "true"))
+print("On a plain Iceberg table:", notes(with_another_list(true)))
 start_catalog()
 create("shop.orders", {"id": "long", "note": "string"})
 ingest("shop.orders", [{"id": i, "note": "true"} for i in range(2000)])
@@ -48,4 +62,6 @@ fedcat("renderer", "shop.orders", "--once")
 [directory] = glob.glob(f"{WORK}/**/fedcat/*/cache", recursive=True)
 if not CONTROL:
     replace_notes(directory)
-judge("the notes", {"true"}, set(py_table(start_front(), "shop.orders").scan().to_arrow()["note"].to_pylist()))
+front = start_front()
+answers = [notes(py_table(front, "shop.orders")), notes(with_another_list(py_table(front, "shop.orders")))]
+judge("the notes", [{"true"}] * 2, answers)

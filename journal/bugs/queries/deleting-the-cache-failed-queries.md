@@ -1,6 +1,6 @@
 # Deleting the cache failed queries
 
-Date: 2027-01-06. Area: queries. Status: open. Ids: E15.
+Date: 2027-01-06. Area: queries. Status: open. Ids: E15, queries/73.
 
 Bug E15. Found by an independent test of the queries.
 

@@ -13,6 +13,10 @@ The front reads the column of unmarked files, up to 256 MiB of them, and beyond 
 
 **What remains.** If the table holds only whole seconds, that constant still finds 01:02:03. The front never sees the constant, so it could only refuse Flink every table with a time.
 
+**Planning in the front was tried,** to see the constant. A proxy set `scan-planning-mode=server` in the table's reply. For `TIME '01:02:03'`, Flink then sent the filter. For `TIME '01:02:03.5'` it sent
+`"filter":true`, as for no filter, so the front would have to list the same files as for a query that must get the row. In the same run, `SELECT opens = TIME '01:02:03.5'` was false for the row that `WHERE` let pass.
+The script shows the fault on a table that Flink wrote itself.
+
 **Test.** `FilesForStockEnginesTest`, and for what remains the script `engines/52`.
 
 **Cost.** Tables with milliseconds need the hint in Flink. A new front reads the footers of a table's unmarked files, if it has a time or a list of structs.

@@ -21,3 +21,10 @@ No bound hides the row: the comparison of bytes finds it in the same file, and `
 **Why nothing changes.** `VALUES` fails with no file or statistic at all, and the front never sees a filter. It could only refuse Flink, [as it does for -0.0](flink-lost-negative-zero.md).
 But not knowing the constant, it would have to refuse every table with an emoji or any other character from U+E000 on, and to read every string of the attached files to find them. That was not built.
 [The guide](../../../docs/iceberg-rest.md#values-that-flink-gets-wrong) gives the filter that works.
+
+**Other metadata was tried,** through a proxy, on 2027-01-09.
+
+- **`scan.parallelism` as a table property.** Where it differs from the job's, rows are serialized between the scan and the filter, and Flink then compares bytes. In a job of parallelism 2, the answer was right with 1, 3, 4 and 7, and wrong with 2.
+  The front does not know the job's, so no value is right for all. It would also shuffle every scan, and fix its parallelism whatever the cluster.
+- **`scan-planning-mode=server`.** Flink then sends `s > 'Ａ'` to the front, which could refuse just that. But nothing in the request names the engine, so Spark would be refused the same filter, which it answers rightly.
+  The front would also have to plan every scan of every Java client, and send it all the files. Only the request was tried.

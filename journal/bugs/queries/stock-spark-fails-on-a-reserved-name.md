@@ -1,6 +1,6 @@
 # Stock Spark fails on a reserved name
 
-Date: 2027-01-07. Area: queries. Status: open. Ids: N201.
+Date: 2027-01-07. Area: queries. Status: open. Ids: N201, queries/75.
 
 Bug N201. Found by an independent test of the queries. It is still open.
 
@@ -11,5 +11,8 @@ So it did for `_pos`, `_spec_id`, `_partition`, `_deleted` and `_row_id`. Querie
 
 **Why it stays open.** The check runs in the engine, on the names in the schema. The front could only show the column under another name, or refuse the table. A request does not reliably say which engine
 sent it, so either would hit every engine, and also the queries that work today. `fedcat schema rename-column` is the way on, and producers keep their key.
+
+**Another case was tried.** A proxy showed the column as `_FILE`. Spark then answered `SELECT *`, `SELECT _file` and a filter on it rightly. But Flink, which minds the case, lost its column `_file`.
+The requests of the two differed only in the compressions that they accept.
 
 **Test.** `harness/known-issues/queries/75-stock-spark-fails-on-a-reserved-name.sh` is expected to fail. Its control is the rename.

@@ -304,6 +304,35 @@ class Spark:
         return reply["rows"] if "rows" in reply else f"error: {' '.join(reply['error'].split())}"[:400]
 
 
+class Flink:
+    """A stock Flink whose Iceberg catalogs are 'front', and 'plain' for tables of its own."""
+
+    def __init__(self, front):
+        jars = built("harness/iceberg-flink/target/class-path.txt").read_text().strip()
+        job = ["--add-opens=java.base/java.util=ALL-UNNAMED", "-cp", jars, ROOT / "cli/src/test/resources/FlinkSqlLines.java"]
+        self.job = spawn("flink", "java", "-Xmx1500m", *SMALL, *job, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8")
+        for name, own in {"front": f"'rest', 'uri' = '{front}'", "plain": f"'hadoop', 'warehouse' = 'file://{WORK}/plain'"}.items():
+            assert self(f"CREATE CATALOG {name} WITH ('type' = 'iceberg', 'cache-enabled' = 'false', 'catalog-type' = {own})") == ["OK"]
+
+    def send(self, text):
+        print(text, file=self.job.stdin, flush=True)
+        return self.job.stdout.readline()
+
+    def __call__(self, text):
+        """The rows as text, sorted."""
+        answer = self.send(text)
+        assert answer and not answer.startswith("error"), answer or (WORK / "flink.log").read_text()[-2000:]
+        return sorted(answer.replace(";", " ").split())
+
+    def plain_copy(self, table, columns):
+        """The name of an Iceberg table that Flink writes, with no fedcat in it."""
+        self("CREATE DATABASE plain.o")
+        self(f"CREATE TABLE plain.o.copied ({columns})")
+        # It may report that its cluster has shut down, although it has committed.
+        self.send(f"INSERT INTO plain.o.copied SELECT * FROM {table}")
+        return "plain.o.copied"
+
+
 def plain_table(name, rows):
     """An Iceberg table that PyIceberg writes, with no fedcat in it. The rows are an Arrow table."""
     from pyiceberg.catalog.sql import SqlCatalog
