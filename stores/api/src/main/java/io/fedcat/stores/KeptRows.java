@@ -29,6 +29,11 @@ public interface KeptRows {
 
     void add(Kept row);
 
+    /** Takes a deletion that may never have been saved. */
+    default void addUnsureDeletion(Kept row) {
+        add(row);
+    }
+
     /** Takes the keys of a log's record that no column reads, but that one may have read before. They matter only if its row is not shown. */
     default void addUnread(Kept keys) {}
 

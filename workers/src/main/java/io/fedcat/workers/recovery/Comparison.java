@@ -197,6 +197,11 @@ final class Comparison {
             }
 
             @Override
+            public void addUnsureDeletion(Kept row) {
+                add(row, Kind.UNSURE_DELETION);
+            }
+
+            @Override
             public void addUnread(Kept keys) {
                 add(keys, Kind.UNREAD);
             }
@@ -254,10 +259,11 @@ final class Comparison {
     /** @param group the copies of one origin, in {@link RowCopy#ORDER} */
     private void judge(List<RowCopy> group, BiConsumer<Verdict, RowCopy> found) {
         List<RowCopy> shown = only(Kind.SHOWN, group);
-        List<RowCopy> deletions = only(Kind.DELETION, group);
+        List<RowCopy> deletions = new ArrayList<>(only(Kind.DELETION, group));
+        deletions.addAll(only(Kind.UNSURE_DELETION, group));
         shown.stream()
                 .filter(row -> !ownDead.contains(row.origin()))
-                .forEach(row -> deletions.stream()
+                .forEach(row -> only(Kind.DELETION, group).stream()
                         .filter(deletion -> isSameRow(row, deletion))
                         .findFirst()
                         .ifPresentOrElse(
@@ -292,7 +298,9 @@ final class Comparison {
         boolean repeatsADeadRow = only(Kind.KEPT, group).stream()
                 .anyMatch(copy -> row.covers(copy) && hasDied(copy) != Histories.Answer.NO);
         boolean diedInANamesake = logs.contains(row.origin().source()) && ofLostNamesakes.contains(row.origin());
-        if (died != Histories.Answer.NO || repeatsADeadRow || diedInANamesake) {
+        boolean mayBeDeleted =
+                only(Kind.UNSURE_DELETION, group).stream().anyMatch(deletion -> isSameRow(row, deletion));
+        if (died != Histories.Answer.NO || mayBeDeleted || repeatsADeadRow || diedInANamesake) {
             found.accept(died == Histories.Answer.YES ? Verdict.DELETED : Verdict.OTHER, row);
         }
     }

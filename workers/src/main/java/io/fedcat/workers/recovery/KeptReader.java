@@ -238,10 +238,19 @@ final class KeptReader {
 
             @Override
             public void add(Kept row) {
+                into.add(named(row));
+            }
+
+            @Override
+            public void addUnsureDeletion(Kept row) {
+                into.addUnsureDeletion(named(row));
+            }
+
+            private Kept named(Kept row) {
                 List<KeptRows.Value> values = row.values().stream()
                         .map(stored -> new KeptRows.Value(stored.field(), nameOf(stored), stored.value()))
                         .toList();
-                into.add(new Kept(row.place(), row.origin(), row.token(), row.restoredAt(), row.deleted(), values));
+                return new Kept(row.place(), row.origin(), row.token(), row.restoredAt(), row.deleted(), values);
             }
 
             @Override

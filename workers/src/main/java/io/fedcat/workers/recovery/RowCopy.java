@@ -34,6 +34,8 @@ record RowCopy(
         SHOWN,
         KEPT,
         DELETION,
+        /** See {@link io.fedcat.stores.KeptRows#addUnsureDeletion}. */
+        UNSURE_DELETION,
         /** See {@link io.fedcat.stores.KeptRows#addUnread}. */
         UNREAD
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ final class KeptVersionReader {
         // A salvage puts deleted rows in place of those that it gives up, which nobody meant to delete.
         StringBuilder salvages = new StringBuilder("SELECT revision FROM revisions WHERE salvaged = 1");
         List<String> copies = new ArrayList<>();
-        for (String name : new KeptVersions(sql, state).tables()) {
+        KeptVersions kept = new KeptVersions(sql, state);
+        for (String name : kept.tables()) {
             if (name.endsWith(KeptVersions.GIVEN_UP)) {
                 salvages.append(" UNION SELECT fedcat_since FROM ").append(Fields.quote(name));
             } else {
@@ -63,27 +65,44 @@ final class KeptVersionReader {
         // Any later one of this catalog's was abandoned, or came after the cut.
         String upToShown = laterToo ? "" : " AND d.fedcat_since <= " + shown.revision();
         String meant = "d.fedcat_since NOT IN (%s)".formatted(salvages);
-        readDeletions(VERSIONS, VERSIONS, meant + upToShown);
+        readDeletions(VERSIONS, VERSIONS, meant + upToShown, Math.max(state.knownCommitted(), shown.revision()));
         for (String copy : copies) {
             readVersions(copy, "1 = 1");
-            readDeletions(copy, copy, meant);
-            readDeletions(copy, VERSIONS, meant);
+            long saved = kept.savedIn(copy);
+            readDeletions(copy, copy, meant, saved);
+            readDeletions(copy, VERSIONS, meant, saved);
         }
     }
 
     private void readVersions(String table, String condition) throws SQLException {
-        read(table, "v.fedcat_since", "WHERE v.fedcat_origin_source IS NOT NULL AND (%s)".formatted(condition), false);
+        read(
+                table,
+                "v.fedcat_since",
+                "WHERE v.fedcat_origin_source IS NOT NULL AND (%s)".formatted(condition),
+                false,
+                into::add);
     }
 
-    /** A deleted row has no origin, so each deletion is given as the versions that were at its position before. */
-    private void readDeletions(String ofDeletions, String ofRows, String condition) throws SQLException {
+    /**
+     * A deleted row has no origin, so each deletion is given as the versions that were at its position before.
+     *
+     * @param sureUpTo a revision
+     */
+    private void readDeletions(String ofDeletions, String ofRows, String condition, long sureUpTo) throws SQLException {
         String rest = """
                 JOIN %s d ON d.fedcat_position = v.fedcat_position AND d.fedcat_since > v.fedcat_since
                 WHERE d.fedcat_origin_source IS NULL AND v.fedcat_origin_source IS NOT NULL AND %s""".formatted(Fields.quote(ofDeletions), condition);
-        read(ofRows, "d.fedcat_since", rest, true);
+        read(ofRows, "d.fedcat_since", rest, true, deletion -> {
+            if (deletion.token() <= sureUpTo) {
+                into.add(deletion);
+            } else {
+                into.addUnsureDeletion(deletion);
+            }
+        });
     }
 
-    private void read(String table, String token, String rest, boolean deleted) throws SQLException {
+    private void read(String table, String token, String rest, boolean deleted, Consumer<KeptRows.Kept> action)
+            throws SQLException {
         Map<String, Integer> types = sql.columnsOf(Fields.quote(table));
         types.keySet().removeIf(name -> name.equals("fedcat_until") || RowCodec.HEAD.contains(name));
         List<String> fields = List.copyOf(types.keySet());
@@ -100,7 +119,7 @@ final class KeptVersionReader {
                         long written = row.getLong(width + 1);
                         Origin origin = new Origin(String.valueOf(stored[2]), row.getInt(4), row.getLong(5));
                         long restoredAt = Objects.requireNonNullElse(restores.floor(written), 0L);
-                        into.add(
+                        action.accept(
                                 new KeptRows.Kept(place, origin, written, restoredAt, deleted, values(fields, stored)));
                     } else if (!deleted) {
                         into.unreadable(place, "it has rows that do not match their checksums");

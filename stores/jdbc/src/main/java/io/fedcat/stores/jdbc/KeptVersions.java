@@ -19,6 +19,9 @@ final class KeptVersions {
     /** Begins the name of a copy of rows that were handed off, and that the table does not have. */
     static final String UNCOPIED = "kept_uncopied_";
 
+    /** Names a copy of what came after a revision. An earlier release did not say how much of that was known to be saved. */
+    private static final Pattern LATER = Pattern.compile("kept_\\d+(?:_saved_(\\d{1,18}))?");
+
     private final Transaction sql;
     private final LaneState state;
 
@@ -37,6 +40,27 @@ final class KeptVersions {
             sql.execute("INSERT INTO kept VALUES (?, ?)", name, count);
             state.countKept(state.keptVersions() + count);
         }
+    }
+
+    /** As {@link #copy}, for versions of which the last may never have been saved. */
+    void copyLater(long token, String condition) throws SQLException {
+        String prefix = "kept_" + token + "_saved_";
+        if (tables().stream().noneMatch(name -> name.startsWith(prefix))) {
+            copy(prefix + state.knownCommitted(), condition);
+        }
+    }
+
+    /** The revision up to which a copy's versions are known to have been saved. */
+    long savedIn(String copy) throws SQLException {
+        Matcher name = LATER.matcher(copy);
+        if (!name.matches()) {
+            return state.knownCommitted();
+        }
+        // Each write is built on a saved one, so only the last can be in doubt.
+        return name.group(1) == null
+                ? sql.query(row -> row.getLong(1), "SELECT max(fedcat_since) - 1 FROM " + Fields.quote(copy))
+                        .get(0)
+                : Long.parseLong(name.group(1));
     }
 
     List<LaneRange> uncopied(int lane) throws SQLException {

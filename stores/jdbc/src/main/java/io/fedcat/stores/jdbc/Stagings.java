@@ -234,7 +234,7 @@ final class Stagings {
 
     /** What came after a revision at which the lane ended at {@code end} may have been saved, and may have no other copy. */
     private void keepAllAfter(long token, long revision, long end) throws SQLException {
-        kept.copy("kept_" + token, "fedcat_position >= " + end + " OR fedcat_since > " + revision);
+        kept.copyLater(token, "fedcat_position >= " + end + " OR fedcat_since > " + revision);
     }
 
     /**
