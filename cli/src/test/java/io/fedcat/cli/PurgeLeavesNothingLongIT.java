@@ -8,10 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.KafkaBroker;
-import io.fedcat.local.stores.MinioServer;
-import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.S3Server;
-import io.fedcat.local.stores.StoreServers;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -48,12 +45,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A value goes through every store, beside workers that are killed. After its rows are deleted and purged, every file, SQL table and record is decoded. It is the
- * greatest of its column, so every bound has it. With {@code FEDCAT_TEST_MINIO}, the program at that path serves the bucket.
+ * greatest of its column, so every bound has it.
  */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and each test the rest.
 class PurgeLeavesNothingLongIT {
     private static final String SECRET = "zQ7xK9wJ";
-    private static final String STORES_FILE = "fedcat.stores.file";
     private static final TableName NAME = TableName.parse("t.t");
 
     @TempDir
@@ -75,28 +71,21 @@ class PurgeLeavesNothingLongIT {
 
     @Test
     void inKafkaPostgresAndS3() throws IOException, SQLException {
-        KafkaBroker kafka = new KafkaBroker(dir.resolve("kafka"));
-        PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
-        String minio = System.getenv("FEDCAT_TEST_MINIO");
-        S3Server s3 =
-                minio == null ? new S3Server(dir.resolve("s3")) : new MinioServer(dir.resolve("s3"), Path.of(minio));
-        try (StoreServers servers = StoreServers.of(kafka, postgres, s3)) {
-            servers.start();
-            System.setProperty(STORES_FILE, servers.writeSettings(dir).toString());
+        try (RealStores real = new RealStores(dir)) {
+            real.start();
             plantAndPurge(
-                    kafka.createTopic("t", 1, Map.of()) + "?trim=true",
-                    postgres.location() + "/postgres",
-                    s3.location() + "/t",
+                    real.kafka.createTopic("t", 1, Map.of()) + "?trim=true",
+                    real.postgres.location() + "/postgres",
+                    real.s3.location() + "/t",
                     () -> {
-                        Map<String, String> all = decodeFiles(download(s3));
-                        all.put("the topic", decodeTopic(kafka));
+                        Map<String, String> all = decodeFiles(download(real.s3));
+                        all.put("the topic", decodeTopic(real.kafka));
                         all.put(
                                 "the database",
-                                decodeDatabase("jdbc:" + postgres.location() + "/postgres", postgres.settings()));
+                                decodeDatabase(
+                                        "jdbc:" + real.postgres.location() + "/postgres", real.postgres.settings()));
                         return all;
                     });
-        } finally {
-            System.clearProperty(STORES_FILE);
         }
     }
 
