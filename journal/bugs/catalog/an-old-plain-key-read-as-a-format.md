@@ -17,3 +17,5 @@ Rewriting such names at the upgrade would have changed a table without a version
 **Cost.** A client's first cut of a table with a format takes two more round trips.
 
 **Limit.** A catalog that has been at level 12, 13 or 14 has no such record. Its readers have taken the name for a format since then, and go on doing so.
+Raising the level takes no version. So a catalog in which the name was chosen just before level 12 is the same as one in which it was chosen just after, and meant a format.
+Their releases have also answered the same cuts in both ways, and moved rows in both, so no reading agrees with all earlier answers.

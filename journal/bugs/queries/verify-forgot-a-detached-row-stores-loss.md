@@ -12,4 +12,7 @@ Found while fixing K21.
 
 **Test.** `DetachedSourcesIT.aLossOutlastsTheDetachOfItsRowStore`.
 
-**Cost.** Two numbers in the catalog for each detached row store. Those that were detached below level 15 have none, and cannot be checked.
+**Cost.** Two numbers in the catalog for each detached row store.
+
+**Below level 15** the numbers went with the store. A hole among its origins is then a lost row or one that was handed into it, and the catalog and the files are the same either way. `verify` said "No gap" all the same.
+It now reports `uncertain` if there are holes, or if the table was salvaged. `DetachedSourcesIT.theHolesOfARowStoreThatWasDetachedBelowLevel15AreUncertain` shows it.

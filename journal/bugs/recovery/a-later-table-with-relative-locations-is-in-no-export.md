@@ -10,6 +10,9 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/98.
 
 **Fix.** In a restored catalog, `table create` looks for the table's name plate where relative locations went before: under the former clusters' ids, or in the directory beside the backup that `up --restore` was given. If one is there, the table gets those locations. An export that finds nothing for a table that is younger than the restore says where it looked.
 
-**Test.** `RestoredCatalogIT.aLaterTableWithRelativeLocationsIsCreatedAgainWhereItsRowsAre`.
+That missed the table in another working directory, and one that has only a log. So `table create` also looks in the directories above the local stores of 32 tables of its namespace and 32 of the catalog, and takes a log's hold for a name plate.
+Such a store must belong to the user, or another could plant one. If the backup has no table beside the lost one, nothing has recorded its directory, and the operator must name it with `--store-dir`.
 
-**Cost.** None.
+**Test.** `RestoredCatalogIT.aLaterTableWithRelativeLocationsIsCreatedAgainWhereItsRowsAre` and `aLaterTableIsAlsoFoundBesideTheRestoredOnes`.
+
+**Cost.** In a restored catalog, creating a table with relative locations takes up to 64 more cuts.

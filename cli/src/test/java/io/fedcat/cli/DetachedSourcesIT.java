@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,26 @@ class DetachedSourcesIT extends OnOneNode {
 
         verify.assertFailed(ExitCode.FAILED, "has faults");
         assertThat(verify.out()).contains("gap: 2 rows", "the detached 'rows'");
+    }
+
+    @Test
+    void theHolesOfARowStoreThatWasDetachedBelowLevel15AreUncertain() throws IOException {
+        try (LocalCluster old = LocalCluster.in(home.resolve("old"))
+                .nodes(1)
+                .level(FormatLevel.LEVEL_14)
+                .start()) {
+            String catalog = "--catalog " + old.catalogUrl() + " ";
+            Stream.of(
+                            "table create --store-dir %s -f %s"
+                                    .formatted(home.resolve("stores"), home.resolve("table.yaml")),
+                            "ingest @ --source rows " + Files.writeString(home.resolve("rows.csv"), "id\n1\n2\n"),
+                            "correct @ --key id=1 --delete",
+                            "mover @ --once --from rows --to files --leave 0s --every 0s",
+                            "table detach @ rows")
+                    .forEach(line -> Run.of(catalog + line.replace("@", table)).text());
+
+            assertThat(Run.of(catalog + "verify", table).text()).contains("uncertain", "below format level 15");
+        }
     }
 
     @Test

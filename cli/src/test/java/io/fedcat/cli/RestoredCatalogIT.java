@@ -54,6 +54,33 @@ class RestoredCatalogIT {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"log", "rows"})
+    void aLaterTableIsAlsoFoundBesideTheRestoredOnes(String kind) throws IOException {
+        String definition =
+                "{table: t.%1$s, columns: [{name: id, type: long}], sources: [{name: s, kind: %2$s, lanes: 1, location: %1$s/s}]}";
+        Path earlier = Files.writeString(dir.resolve("earlier.yaml"), definition.formatted("earlier", kind));
+        Path later = Files.writeString(dir.resolve("later.yaml"), definition.formatted("t", kind));
+        String create = "table create -f %s --store-dir %s";
+        try (LocalCluster original = cluster("original").start()) {
+            BackedUpTable table = new BackedUpTable(original, dir, "t.t");
+            table.run(create.formatted(earlier, dir.resolve("old"))).text();
+            table.run("backup create " + dir.resolve("backup")).text();
+            table.run(create.formatted(later, dir.resolve("old"))).text();
+            table.run("ingest TABLE " + Files.writeString(dir.resolve("rows.csv"), "id\n1\n"))
+                    .text();
+        }
+        try (LocalCluster restored =
+                cluster("restored").restoring(dir.resolve("backup")).start()) {
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
+
+            table.run(create.formatted(later, dir.resolve("new"))).text();
+
+            assertThat(table.run("table show TABLE --json").text())
+                    .contains(dir.resolve("old/t/s").toString());
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCopyFailsItsCheckWhileTheCatalogThatWasBackedUpRunsThoughItIsIdle(boolean isTakenByAVoter)
             throws IOException {

@@ -123,8 +123,9 @@ class StrandedHoldsIT extends OnALog {
         assertThat(sharer.ids()).isEqualTo(range(0, 10));
     }
 
-    @Test
-    void theRecordsBetweenALogsAttachmentsAreNotKeptAsUncopied() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRecordsBetweenALogsAttachmentsAreNotKeptAsUncopied(boolean asByAnEarlierRelease) throws IOException {
         create(log.toString(), "lanes: 1");
         ingest("log", 0, 10).text();
         StrandedHoldsIT late = new StrandedHoldsIT();
@@ -138,6 +139,13 @@ class StrandedHoldsIT extends OnALog {
             ingest("log", from + 10, from + 15).text();
             source = "from" + (from + 15);
             late.attach(source, log.toString(), from + 15, "").text();
+        }
+        try (Stream<Path> notes = Files.list(log.resolve("holds"))) {
+            for (Path note : notes.filter(
+                            file -> asByAnEarlierRelease && file.toString().contains("places-attached-"))
+                    .toList()) {
+                Files.delete(note);
+            }
         }
         late.awaitHorizon();
         late.run("collector @ --once").text();

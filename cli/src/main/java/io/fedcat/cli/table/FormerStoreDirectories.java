@@ -6,21 +6,26 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class FormerStoreDirectories {
     /** A file in a store directory, with a line for each former one. */
     private static final String NOTE = "fedcat-before-restore";
+
+    private static final int NEIGHBOURS = 32;
 
     private FormerStoreDirectories() {}
 
@@ -55,7 +62,7 @@ public final class FormerStoreDirectories {
     /** The one in which a table of this name had these sources, if a restore has lost that table. */
     static Optional<Path> ofLost(FedcatClient catalog, TableName name, List<SourceSpec> sources, @Nullable Path given) {
         List<SourceSpec> relative = sources.stream()
-                .filter(source -> source.kind() != SourceKind.LOG && !StoreDirectory.isAbsolute(source.location()))
+                .filter(source -> !StoreDirectory.isAbsolute(source.location()))
                 .toList();
         CatalogTag tag = Blocking.await(catalog.catalogTag());
         if (relative.isEmpty() || tag.restoredAt() == 0 || isRemembered(catalog, name)) {
@@ -71,22 +78,65 @@ public final class FormerStoreDirectories {
                         .sorted(Comparator.comparingLong(restore -> -restore.version()))
                         .map(restore -> StoreDirectory.usualOf(restore.cluster()));
         try (Stores stores = new Stores()) {
+            Predicate<Path> hadTheTable = former -> relative.stream()
+                    .filter(source -> Files.isDirectory(former.resolve(source.location())))
+                    .map(source -> new Tenancy(
+                            tag.id(),
+                            name,
+                            0,
+                            source.name(),
+                            source.kind(),
+                            new Location(former.resolve(source.location())
+                                    .normalize()
+                                    .toString())))
+                    .anyMatch(tenancy -> wasUsedBefore(tag.restoredAt(), stores, tenancy));
             return formers.map(former -> former.toAbsolutePath().normalize())
-                    .filter(former -> relative.stream()
-                            .filter(source -> Files.isDirectory(former.resolve(source.location())))
-                            .map(source -> new Tenancy(
-                                    tag.id(),
-                                    name,
-                                    0,
-                                    source.name(),
-                                    source.kind(),
-                                    new Location(former.resolve(source.location())
-                                            .normalize()
-                                            .toString())))
-                            .flatMap(tenancy -> stores.namePlates(tenancy).all().values().stream())
-                            .anyMatch(plate -> plate.tableId() < tag.restoredAt()))
-                    .findFirst();
+                    .filter(hadTheTable)
+                    .findFirst()
+                    .or(() -> aroundOtherTables(catalog, name)
+                            .filter(former -> relative.stream()
+                                    .allMatch(source -> isOwnOrAbsent(former.resolve(source.location()))))
+                            .filter(hadTheTable)
+                            .findFirst());
         }
+    }
+
+    private static boolean wasUsedBefore(long restoredAt, Stores stores, Tenancy tenancy) {
+        if (tenancy.kind() != SourceKind.LOG) {
+            return stores.namePlates(tenancy).all().values().stream().anyMatch(plate -> plate.tableId() < restoredAt);
+        }
+        Retention.Departed log = new Retention.Departed(
+                0, 0, 0, tenancy.source(), SourceKind.LOG, tenancy.location().text());
+        return ((LogStore) stores.open(tenancy.catalogId(), tenancy.table(), log))
+                .holds()
+                .wasHeldBefore(restoredAt, tenancy.table());
+    }
+
+    /** Another user could make a directory look like a lost table's, to be sent the new one's rows. */
+    private static boolean isOwnOrAbsent(Path store) {
+        try {
+            return Files.getOwner(store, LinkOption.NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"));
+        } catch (IOException e) {
+            return e instanceof NoSuchFileException;
+        }
+    }
+
+    /** The directories above the local stores of the first few tables, of the namespace and then of the catalog. */
+    private static Stream<Path> aroundOtherTables(FedcatClient catalog, TableName name) {
+        return Stream.of(catalog.tables(name.namespace(), null, NEIGHBOURS), catalog.tables(null, null, NEIGHBOURS))
+                .flatMap(page ->
+                        Blocking.await(page.thenApply(TableList::tables).exceptionally(mayNotAsk -> List.of()))
+                                .stream())
+                .map(TableList.Entry::name)
+                .distinct()
+                .flatMap(other -> Blocking.await(catalog.cut(other)
+                                .thenApply(cut -> cut.table().sources())
+                                .exceptionally(mayNotRead -> List.of()))
+                        .stream())
+                .map(source -> new Location(source.location()))
+                .filter(Location::isLocal)
+                .flatMap(location -> Stream.iterate(location.path().getParent(), Objects::nonNull, Path::getParent))
+                .distinct();
     }
 
     /** A table that was dropped must not get the rows of its log back. */

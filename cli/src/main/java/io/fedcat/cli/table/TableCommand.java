@@ -50,6 +50,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.AttachmentGaps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -228,10 +229,14 @@ public final class TableCommand extends CatalogCommand {
         boolean keepsMarks = await(catalog().clock()).level().has(FormatLevel.LEVEL_14);
         Outcome<Receipt.Committed> outcome = editor(notice).edit(name, firstNew, table -> {
             requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
+            SourceSpec marked = probe.marked(source);
+            try (Stores opened = new Stores()) {
+                new AttachmentGaps(WorkerContext.of(catalog(), opened, name, "attach"), table).noteBefore(marked);
+            }
             return new AttachSource(
                             name,
                             table.schema().id(),
-                            probe.marked(source),
+                            marked,
                             truncated != null,
                             requireNonNullElse(truncated, LaneSet.NONE),
                             false)

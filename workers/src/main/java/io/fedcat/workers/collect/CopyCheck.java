@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -88,7 +89,7 @@ final class CopyCheck {
         LaneVector known = checkedOf(table, source, retention);
         if (!known.hasReached(start)) {
             if (source.kind() == SourceKind.LOG) {
-                checkLog(table, source, known, retention);
+                checkLog(table, source, known, retention, (searched, missing) -> false);
             } else {
                 checkRows(table, source, context.stores().rows(table, source), known, retention);
             }
@@ -224,7 +225,13 @@ final class CopyCheck {
                                                     log.proofs().attachments().stream())
                                             .toList()));
             if (from.isPresent() && !notedIn(log, source, from.get()).hasReached(end)) {
-                checkLog(table, source, from.get(), retention);
+                checkLog(
+                        table,
+                        source,
+                        from.get(),
+                        retention,
+                        (searched, missing) -> !log.skipsPositions()
+                                && new AttachmentGaps(context, table).explain(former, searched, missing));
             }
         }
     }
@@ -288,7 +295,13 @@ final class CopyCheck {
                 .build();
     }
 
-    private void checkLog(Table table, Source source, LaneVector known, Retention retention) {
+    /** @param wereNeverTaken is asked of the records that are missing in some ranges */
+    private void checkLog(
+            Table table,
+            Source source,
+            LaneVector known,
+            Retention retention,
+            BiPredicate<List<LaneRange>, Origins> wereNeverTaken) {
         LogStore log = context.stores().log(table, source);
         int lanes = source.lanes().count();
         LaneVector noted = notedIn(log, source, known);
@@ -299,7 +312,7 @@ final class CopyCheck {
                 .toList();
         Origins missing =
                 uncopied(table, source, moved, retention, (ranges, values) -> recordsIn(table, source, ranges, values));
-        if (!missing.isEmpty()) {
+        if (!missing.isEmpty() && !wereNeverTaken.test(moved, missing)) {
             keepRecords(table, source, missing, noted, retention);
         }
         if (!noted.equals(source.lanes().start())) {

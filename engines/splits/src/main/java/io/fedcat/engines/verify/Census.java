@@ -152,6 +152,11 @@ final class Census {
                 .values()
                 .forEach(former -> absent.putAll(absentFrom(former, counts)));
         new TreeMap<>(counts.ingested()).forEach((rowStore, ingested) -> absent.putAll(absentFrom(rowStore, ingested)));
+        counts.formerSources().stream()
+                .filter(former -> former.takenBelow().size() == 0
+                        && table.find(former.name()).isEmpty())
+                .filter(rowStore -> !counts.ingested().containsKey(rowStore.name()))
+                .forEach(rowStore -> reportUncounted(rowStore.name(), salvaged));
         Kind kind = sum(absent) > counts.deleted() ? Kind.GAP : Kind.DELETED;
         absent.forEach((detail, count) -> report(kind, count, detail));
     }
@@ -247,6 +252,22 @@ final class Census {
                 .mapToLong(lane -> positionsFrom(0, lane.getValue().all()))
                 .sum();
         return absentFromDetached(rowStore, table.changedAt() < ingested.detachedAt() ? 0 : ingested.rows() - met);
+    }
+
+    /** Its holes may be rows that were handed into it, and a salvage may have given up its last ones. */
+    private void reportUncounted(String rowStore, boolean salvaged) {
+        long holes = seen.entrySet().stream()
+                .filter(lane -> lane.getKey().source().equals(rowStore))
+                .map(lane -> lane.getValue().all())
+                .mapToLong(runs -> runs.stream().mapToLong(Run::to).reduce(0, Math::max) - positionsFrom(0, runs))
+                .sum();
+        if (holes > 0 || salvaged) {
+            report(
+                    Kind.UNCERTAIN,
+                    holes,
+                    "'%s' was detached below format level 15, so nothing says how many rows were ingested into it"
+                            .formatted(rowStore));
+        }
     }
 
     private static Map<String, Long> absentFromDetached(String source, long lost) {

@@ -142,6 +142,12 @@ public final class Holds {
         return isHeld((catalog, name) -> catalog.equals(catalogId) && name.equals(table));
     }
 
+    /** Whether a table has a hold from before this version. */
+    public boolean wasHeldBefore(long version, TableName table) {
+        return !notes.read(note -> note.isCoveredBy(catalogId, table, version - 1))
+                .isEmpty();
+    }
+
     private static List<Holder> holdersOf(Map<String, Note> holds) {
         return holds.values().stream()
                 .map(Note::holder)
