@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -169,7 +170,11 @@ final class ContentsFinder {
         List<Copy> wanted = served.stream()
                 .flatMap(manifest -> manifest.copies().values().stream())
                 .toList();
-        Map<UUID, Stored> files = fileCopies.of(wanted, present, store, schemaId);
+        Set<String> attached = served.stream()
+                .filter(ServedManifest::isAttached)
+                .flatMap(ServedManifest::originals)
+                .collect(Collectors.toSet());
+        Map<UUID, Stored> files = fileCopies.of(wanted, present, attached, store, schemaId);
         served.forEach(manifest -> manifest.copies()
                 .forEach((original, copy) -> paths.put(
                         original,
@@ -178,7 +183,7 @@ final class ContentsFinder {
                 manifest.spellings().forEach((path, listed) -> paths.put(path, paths.getOrDefault(listed, listed))));
         List<ManifestCopy> manifests =
                 served.stream().map(manifest -> manifest.listing(files)).toList();
-        Map<UUID, Stored> stored = manifestCopies.of(manifests, present, store, schemaId);
+        Map<UUID, Stored> stored = manifestCopies.of(manifests, present, attached, store, schemaId);
         return IntStream.range(0, served.size())
                 .mapToObj(i -> served.get(i)
                         .at(Objects.requireNonNull(stored.get(manifests.get(i).digest()))))

@@ -45,8 +45,14 @@ final class Copies {
      * Where each copy is, by its digest. It writes those that are missing, unfinished or damaged.
      *
      * @param present the lengths of the schema's copies, by their paths
+     * @param attached the locations of those originals that are an attached table's
      */
-    Map<UUID, Stored> of(List<? extends Copy> copies, Map<String, Long> present, IcebergStore home, long schemaId) {
+    Map<UUID, Stored> of(
+            List<? extends Copy> copies,
+            Map<String, Long> present,
+            Set<String> attached,
+            IcebergStore home,
+            long schemaId) {
         damaged.retainAll(present.keySet());
         Map<String, Copy> wanted = copies.stream()
                 .collect(Collectors.toMap(copy -> copy.digest().toString(), Function.identity(), (one, same) -> one));
@@ -54,7 +60,10 @@ final class Copies {
         present.forEach((path, bytes) -> {
             Matcher digest = DIGEST.matcher(path);
             Copy copy = digest.find() ? wanted.get(digest.group(1)) : null;
-            if (copy != null && !damaged.contains(path) && copy.isWhole(new Stored(path, bytes))) {
+            if (copy != null
+                    && !damaged.contains(path)
+                    && !isMisnamed(path, copy, attached)
+                    && copy.isWhole(new Stored(path, bytes))) {
                 stored.putIfAbsent(copy.digest(), new Stored(path, bytes));
             }
         });
@@ -67,7 +76,9 @@ final class Copies {
                 .filter(copy -> !stored.containsKey(copy.digest()))
                 .forEach(copy -> all.put(
                         copy.digest(),
-                        copy.writeTo(home.io(), home.icebergCache().newRenumbered(schemaId, suffixOf(copy, home)))));
+                        copy.writeTo(
+                                home.io(),
+                                home.icebergCache().newRenumbered(schemaId, suffixOf(copy, attached, home)))));
         return all;
     }
 
@@ -83,9 +94,16 @@ final class Copies {
         return at < 0 ? Optional.empty() : Optional.of(stemOf(name.substring(at + OF.length())));
     }
 
-    private static String suffixOf(Copy copy, IcebergStore home) {
-        boolean isOwn = copy.location().startsWith(home.layout().home() + "/")
-                || FileToken.of(Layout.nameOf(copy.location())).isPresent();
+    /** An earlier release went by the original's name, and a purge would delete such a copy. */
+    private static boolean isMisnamed(String path, Copy copy, Set<String> attached) {
+        return attached.contains(copy.location())
+                && stemOfOriginal(Layout.nameOf(path)).isPresent();
+    }
+
+    private static String suffixOf(Copy copy, Set<String> attached, IcebergStore home) {
+        boolean isOwn = !attached.contains(copy.location())
+                && (copy.location().startsWith(home.layout().home() + "/")
+                        || FileToken.of(Layout.nameOf(copy.location())).isPresent());
         return "_" + copy.digest() + (isOwn ? OF + stemOf(copy.location()) : "");
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -73,6 +74,7 @@ final class OutdatedCache {
         Map<UUID, Stored> stored = copies.of(
                 old.values().stream().map(Outdated::copy).toList(),
                 store.icebergCache().listRenumbered(schemaId),
+                Set.of(),
                 store,
                 schemaId);
         Map<String, CachedFile> listed = new HashMap<>();

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -48,7 +49,8 @@ record ServedManifest(
         SortedMap<String, Copy> copies,
         SortedMap<String, Set<Integer>> unbounded,
         Map<String, String> spellings,
-        boolean listsOldFiles) {
+        boolean listsOldFiles,
+        boolean isAttached) {
 
     /**
      * Empty if one of fedcat's own may be listed as it is.
@@ -89,6 +91,7 @@ record ServedManifest(
                         new TreeMap<>(copies),
                         new TreeMap<>(),
                         copies.keySet().stream().collect(Collectors.toMap(layout::resolve, listed -> listed)),
+                        false,
                         false));
     }
 
@@ -145,7 +148,8 @@ record ServedManifest(
                 new TreeMap<>(copies),
                 new TreeMap<>(unbounded),
                 spellings,
-                listsOldFiles.get());
+                listsOldFiles.get(),
+                true);
     }
 
     private static boolean hasMisreadBounds(Listing listing, List<FileField> fields) {
@@ -166,6 +170,12 @@ record ServedManifest(
                 () -> listing.wholeFiles().stream()
                         .map(file -> served(file, stored))
                         .toList());
+    }
+
+    /** The locations of the manifest, and of its files that are copied. */
+    Stream<String> originals() {
+        return Stream.concat(
+                Stream.of(listing.manifest().path()), copies.values().stream().map(Copy::location));
     }
 
     ExportedManifest at(Stored stored) {

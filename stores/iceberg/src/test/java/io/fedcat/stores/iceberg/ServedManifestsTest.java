@@ -29,6 +29,9 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,17 +71,7 @@ class ServedManifestsTest {
 
     @Test
     void anOwnersManifestIsListedAsACopyThatAllFrontsShareAndAnyWritesAgain() throws Exception {
-        Schema schema = new Schema(
-                Types.NestedField.optional(1, "id", Types.LongType.get()),
-                Types.NestedField.optional(2, "note", Types.StringType.get()));
-        PlainIceberg theirs = new PlainIceberg(TableMetadata.newTableMetadata(
-                schema, PartitionSpec.builderFor(schema).identity("note").build(), directory + "/theirs", Map.of()));
-        theirs.table()
-                .newAppend()
-                .appendFile(
-                        theirs.file("a.parquet", "note=a", "1::BIGINT id, 'a' note", ", FIELD_IDS {id: 1, note: 2}"))
-                .commit();
-        Table table = over(Stores.inspect(theirs.current().location()));
+        Table table = withAttached("a.parquet", ", FIELD_IDS {id: 1, note: 2}");
 
         Path copy = onlyManifestOf(table);
         assertThat(copy).startsWith(directory.resolve("own"));
@@ -93,6 +86,36 @@ class ServedManifestsTest {
         Files.delete(copy);
         Files.delete(second);
         assertThat(onlyManifestOf(table)).exists();
+    }
+
+    @Test
+    void aPurgeKeepsTheCopyOfAnAttachedFileThatIsNamedLikeOurs() throws Exception {
+        Table table = withAttached("t1-calls.parquet", "");
+        new SnapshotExporter(stores).export(table);
+        IcebergStore store = (IcebergStore) stores.files(table, own().source());
+        Map<String, Long> copies =
+                store.icebergCache().listRenumbered(table.schema().id());
+        assertThat(copies.keySet()).anyMatch(path -> path.endsWith(".parquet"));
+
+        store.inventory().deleteCopiesOfDeletedFiles(List.of(store.inventory()));
+
+        assertThat(store.icebergCache().listRenumbered(table.schema().id())).isEqualTo(copies);
+    }
+
+    private Table withAttached(String fileName, String options) throws Exception {
+        Schema schema = new Schema(
+                Types.NestedField.optional(1, "id", Types.LongType.get()),
+                Types.NestedField.optional(2, "note", Types.StringType.get()));
+        PlainIceberg theirs = new PlainIceberg(TableMetadata.newTableMetadata(
+                schema,
+                PartitionSpec.builderFor(schema).identity("note").build(),
+                directory + "/theirs",
+                Map.of(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(schema)))));
+        theirs.table()
+                .newAppend()
+                .appendFile(theirs.file(fileName, "note=a", "1::BIGINT id, 'a' note", options))
+                .commit();
+        return over(Stores.inspect(theirs.current().location()));
     }
 
     private Path onlyManifestOf(Table table) {
