@@ -266,6 +266,7 @@
 | [Generated histories of an attached table](runs/generated-histories-of-an-attached-table.md) | 2027-01-09 | past |  |
 | [Keyed tables, decoding and trimming, at b7f3da4d](runs/keyed-tables-and-trimming-at-b7f3da4d.md) | 2027-01-09 | past |  |
 | [Loads, ingests, statements and the SQL server at 96207ec5](runs/loads-ingests-and-statements-at-96207ec5.md) | 2027-01-09 | past |  |
+| [Rebuilding a table from its export](runs/rebuilding-from-an-export.md) | 2027-01-09 | past |  |
 | [Testing the clients and connectors at 30b91500](runs/testing-the-clients-and-connectors-at-30b91500.md) | 2027-01-09 | done |  |
 | [Testing the fixes to recovery at cc470ae1](runs/testing-the-fixes-to-recovery-at-cc470ae1.md) | 2027-01-09 | past |  |
 | [Testing the fixes to statements, inputs and the cache](runs/testing-the-fixes-to-statements-and-inputs.md) | 2027-01-09 | past |  |
@@ -365,18 +366,18 @@
 | [The heap's guard kept garbage from being freed](bugs/catalog/the-heaps-guard-kept-garbage-from-being-freed.md) | 2027-01-08 | fixed |  |
 | [A bug in one request could stop every voter](bugs/catalog/a-bug-in-one-request-could-stop-every-voter.md) | 2027-01-09 | open | K29 |
 | [A busy namespace costs another its long pin](bugs/catalog/a-busy-namespace-costs-another-its-long-pin.md) | 2027-01-09 | open | suspects/22, K50 |
-| [A client's own writes cost it its claim](bugs/catalog/a-clients-own-writes-cost-it-its-claim.md) | 2027-01-09 | open | K31, suspects/61 |
+| [A client's own writes cost it its claim](bugs/catalog/a-clients-own-writes-cost-it-its-claim.md) | 2027-01-09 | fixed | K31, suspects/61 |
 | [A dropped table's stores were forgotten](bugs/catalog/a-dropped-tables-stores-were-forgotten.md) | 2027-01-09 | fixed | suspects/24, K41 |
-| [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | open | suspects/25, K22 |
+| [A flipped bit in memory was served](bugs/catalog/a-flipped-bit-in-memory-was-served.md) | 2027-01-09 | open | suspects/30, suspects/25, K22 |
 | [A leader with a slow processor kept the lead](bugs/catalog/a-leader-with-a-slow-processor-kept-the-lead.md) | 2027-01-09 | fixed | K37 |
-| [A leader's regular pauses bring elections](bugs/catalog/a-leaders-regular-pauses-bring-elections.md) | 2027-01-09 | open | K30, nodes/60 |
+| [A leader's regular pauses bring elections](bugs/catalog/a-leaders-regular-pauses-bring-elections.md) | 2027-01-09 | fixed | K30, nodes/60 |
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
 | [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
-| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | fixed | rows/40 |
+| [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40, keyed/40 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
 | [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | fixed | core/90 |
 | [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
@@ -409,7 +410,7 @@
 | [A trigger dropped a lane's bookkeeping, and the write was saved](bugs/queries/a-trigger-dropped-a-lanes-bookkeeping.md) | 2027-01-06 | fixed | N98 |
 | [Adding a column closed a table with attached history to the front](bugs/queries/an-added-column-closed-the-front.md) | 2027-01-06 | fixed | E26 |
 | [Bound parameters changed their values](bugs/queries/bound-parameters-changed-their-values.md) | 2027-01-06 | fixed | B4 |
-| [Deleting the cache failed queries](bugs/queries/deleting-the-cache-failed-queries.md) | 2027-01-06 | open | E15 |
+| [Deleting the cache failed queries](bugs/queries/deleting-the-cache-failed-queries.md) | 2027-01-06 | open | E15, queries/73 |
 | [Flink lost -0.0 under a filter, and cut times](bugs/queries/flink-lost-negative-zero.md) | 2027-01-06 | fixed | B38 |
 | [Infinity printed as a year, and a variant as Java's text](bugs/queries/infinity-printed-as-a-year.md) | 2027-01-06 | fixed | B41 |
 | [JDBC cut a bound timestamp to milliseconds](bugs/queries/jdbc-cut-a-bound-timestamp.md) | 2027-01-06 | fixed | B37 |
@@ -451,7 +452,7 @@
 | [JDBC rounded a decimal half as a double](bugs/queries/jdbc-rounded-a-decimal-half-as-a-double.md) | 2027-01-07 | fixed | N140 |
 | [One publish ended the pool and the front](bugs/queries/one-publish-ended-the-pool-and-the-front.md) | 2027-01-07 | fixed | N167 |
 | [Publishes at the limit still ended the front](bugs/queries/publishes-at-the-limit-ended-the-front.md) | 2027-01-07 | fixed | N236 |
-| [Stock Spark fails on a reserved name](bugs/queries/stock-spark-fails-on-a-reserved-name.md) | 2027-01-07 | open | N201 |
+| [Stock Spark fails on a reserved name](bugs/queries/stock-spark-fails-on-a-reserved-name.md) | 2027-01-07 | open | N201, queries/75 |
 | [A field of a struct that some file lacks broke DuckDB's database](bugs/queries/a-field-of-a-later-struct-broke-duckdb.md) | 2027-01-08 | fixed |  |
 | [A local copy was trusted for 30 seconds](bugs/queries/a-copy-was-trusted-for-30-seconds.md) | 2027-01-08 | fixed |  |
 | [A rollback left the rows deleted](bugs/queries/a-rollback-left-the-rows-deleted.md) | 2027-01-08 | fixed |  |
@@ -476,6 +477,7 @@
 | [A prepared INSERT filled other columns](bugs/queries/a-prepared-insert-filled-other-columns.md) | 2027-01-09 | fixed | statements/05 |
 | [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
 | [A purge deleted copies that a snapshot needed](bugs/queries/a-purge-deleted-copies-that-a-snapshot-needed.md) | 2027-01-09 | fixed | engines/63 |
+| [A purge deleted the copy of an attached file](bugs/queries/a-purge-deleted-the-copy-of-an-attached-file.md) | 2027-01-09 | fixed | catalog/05 |
 | [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
@@ -495,6 +497,7 @@
 | [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | open | statements/11 |
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
 | [An absent column gets another field's statistics in the front](bugs/queries/an-absent-column-got-another-fields-statistics.md) | 2027-01-09 | fixed | engines/55 |
+| [An added list refused PyIceberg a table with a large cache](bugs/queries/an-added-list-refused-pyiceberg-a-large-cache.md) | 2027-01-09 | fixed |  |
 | [An attached timestamp of infinity becomes null](bugs/queries/an-attached-timestamp-of-infinity-became-null.md) | 2027-01-09 | fixed | engines/58 |
 | [An explicit cast in a macro is refused](bugs/queries/an-explicit-cast-in-a-macro-is-refused.md) | 2027-01-09 | fixed | statements/61 |
 | [Changes of schema starved a statement](bugs/workers/schema-changes-starved-a-statement.md) | 2027-01-09 | fixed | outside/07, rows/43 |
@@ -509,6 +512,7 @@
 | [One hung table stopped the front for all](bugs/queries/one-hung-table-stopped-the-front-for-all.md) | 2027-01-09 | fixed | rows/12 |
 | [Overlapping runs of `changes` repeated rows](bugs/queries/overlapping-runs-of-changes-repeated-rows.md) | 2027-01-09 | fixed | rows/10 |
 | [Pages of a file overlapped](bugs/queries/pages-of-a-file-overlapped.md) | 2027-01-09 | fixed | statements/04 |
+| [Polars fails on a large store's old files](bugs/queries/polars-fails-on-a-large-stores-old-files.md) | 2027-01-09 | open | engines/20 |
 | [Prepared statements took every slot](bugs/queries/prepared-statements-took-every-slot.md) | 2027-01-09 | fixed | K39 |
 | [PyIceberg and Polars misread files from before a change of schema](bugs/queries/python-readers-misread-earlier-files.md) | 2027-01-09 | open | K12, engines/11, engines/04, engines/06, K43, engines/03 |
 | [PyIceberg is refused a busy table for a dead row's null list](bugs/queries/a-busy-table-is-refused-for-a-dead-null-list.md) | 2027-01-09 | fixed | engines/82 |
@@ -631,6 +635,7 @@
 | [A change after the last backup of format 8 was lost](bugs/recovery/a-change-after-the-last-backup-of-format-8-was-lost.md) | 2027-01-09 | fixed | core/08, K5 |
 | [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | fixed | recovery/85 |
 | [A collector keeps what a salvage has discarded](bugs/recovery/a-collector-keeps-what-a-salvage-has-discarded.md) | 2027-01-09 | fixed | recovery/87 |
+| [A collector trimmed a table that had just arrived](bugs/recovery/a-collector-trimmed-a-table-that-had-just-arrived.md) | 2027-01-09 | fixed |  |
 | [A damaged file of graves stopped a table despite its twin](bugs/recovery/a-damaged-file-of-graves-stopped-a-table-despite-its-twin.md) | 2027-01-09 | fixed | keyed/37 |
 | [A detached log is compared under the wrong keys](bugs/recovery/a-detached-log-is-compared-under-the-wrong-keys.md) | 2027-01-09 | fixed | recovery/72 |
 | [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
@@ -652,6 +657,7 @@
 | [A relocation left a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | fixed | leads/65 |
 | [A relocation left a log's unpublished records behind](bugs/recovery/relocating-a-restored-log-loses-its-later-records.md) | 2027-01-09 | fixed | recovery/62 |
 | [A relocation took a copy without the kept rows, or without some data files](bugs/recovery/a-relocation-took-an-incomplete-copy.md) | 2027-01-09 | fixed | recovery/17, recovery/28 |
+| [A renderer dropped a lost row's last copy](bugs/recovery/a-renderer-dropped-a-lost-rows-last-copy.md) | 2027-01-09 | fixed |  |
 | [A repeated ingest doubled a later table's rows](bugs/recovery/a-repeated-ingest-doubles-a-later-tables-rows.md) | 2027-01-09 | fixed | recovery/93 |
 | [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | fixed | leads/62 |
 | [A repeated load revives a deleted row unnoticed](bugs/recovery/a-repeated-load-revives-a-deleted-row-unnoticed.md) | 2027-01-09 | fixed | recovery/99 |
@@ -668,7 +674,7 @@
 | [After a salvage, a repeated load added nothing](bugs/recovery/a-load-after-a-salvage-was-skipped.md) | 2027-01-09 | fixed | recovery/22 |
 | [After a salvage, the export offered records that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | fixed | recovery/66 |
 | [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | fixed | recovery/40 |
-| [An earlier collector leaves a dropped reader listed](bugs/recovery/an-earlier-collector-leaves-a-dropped-reader-listed.md) | 2027-01-09 | open | recovery/74 |
+| [An earlier collector leaves a dropped reader listed](bugs/recovery/an-earlier-collector-leaves-a-dropped-reader-listed.md) | 2027-01-09 | fixed | recovery/74 |
 | [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | fixed | core/60 |
 | [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | fixed | core/61 |
 | [An emptied voter backed up into an empty mount point](bugs/recovery/an-emptied-voter-backed-up-into-an-empty-mount-point.md) | 2027-01-09 | fixed |  |
@@ -678,12 +684,13 @@
 | [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
-| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | open | recovery/25, recovery/33 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
 | [One lost dead file lost the table](bugs/recovery/one-lost-dead-file-lost-the-table.md) | 2027-01-09 | fixed | recovery/32, K2 |
 | [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
+| [The export believed a deletion that was never saved](bugs/recovery/the-export-believed-a-deletion-that-was-never-saved.md) | 2027-01-09 | fixed |  |
 | [The export called a new log's live row deleted](bugs/recovery/the-export-called-a-new-logs-row-deleted.md) | 2027-01-09 | fixed | recovery/49 |
 | [The export called a replayed key deleted](bugs/recovery/the-export-called-a-replayed-key-deleted.md) | 2027-01-09 | fixed |  |
 | [The export called an updated row deleted](bugs/recovery/the-export-called-an-updated-row-deleted.md) | 2027-01-09 | fixed | recovery/30 |
@@ -746,6 +753,7 @@
 | [A pool's key redefined a followed source](bugs/security/a-pools-key-redefined-a-followed-source.md) | 2027-01-09 | fixed | core/06 |
 | [A principal kept a SQL server starting runners](bugs/security/a-principal-kept-a-sql-server-starting-runners.md) | 2027-01-09 | fixed | K26 |
 | [A principal used up another's request id](bugs/security/a-principal-used-up-anothers-request-id.md) | 2027-01-09 | fixed | suspects/18, K27 |
+| [A principal's large writes slowed the others](bugs/security/a-principals-large-writes-slowed-the-others.md) | 2027-01-09 | fixed | suspects/60 |
 | [A purge left a SQL server's copy](bugs/security/a-purge-left-a-sql-servers-copy.md) | 2027-01-09 | fixed | rows/20, K47 |
 | [A runner had all the server's secrets](bugs/security/a-runner-had-all-the-servers-secrets.md) | 2027-01-09 | open | suspects/20, K28 |
 | [A statement stored rows from a forged cache](bugs/security/a-statement-stored-rows-from-a-forged-cache.md) | 2027-01-09 | fixed | core/04, K24 |
@@ -753,7 +761,8 @@
 | [A tenant's pipe blocks a thread](bugs/security/a-tenants-pipe-blocks-a-thread.md) | 2027-01-09 | open | suspects/26, K25 |
 | [A writer of the cache forged a query's answer](bugs/security/a-writer-of-the-cache-forged-a-querys-answer.md) | 2027-01-09 | fixed | core/70 |
 | [A writer of the cache forges a stock engine's answer](bugs/security/a-writer-of-the-cache-forges-a-stock-engines-answer.md) | 2027-01-09 | open | engines/74, K24 |
-| [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | open | K26, suspects/60 |
+| [An id was used up before its pin existed](bugs/security/an-id-was-used-up-before-its-pin-existed.md) | 2027-01-09 | fixed |  |
+| [Strangers used up a node's connections](bugs/security/strangers-used-up-a-nodes-connections.md) | 2027-01-09 | fixed | K26 |
 
 ## Bugs: stores
 
@@ -821,6 +830,7 @@
 | [A note's writer failed when a quicker one replaced the note](bugs/stores/a-notes-writer-failed-when-another-replaced-it.md) | 2027-01-09 | fixed | simulation/30 |
 | [A partition of fixed bytes from Iceberg's Java library was refused](bugs/stores/a-partition-of-fixed-bytes-from-java-was-refused.md) | 2027-01-09 | fixed | K46 |
 | [A path through `payload` nulled the other columns](bugs/stores/a-path-through-payload-nulled-other-columns.md) | 2027-01-09 | fixed | keyed/51 |
+| [A proposed double rounded whole numbers](bugs/stores/a-proposed-double-rounded-whole-numbers.md) | 2027-01-09 | fixed |  |
 | [A proxy's 404 set sound records aside](bugs/stores/a-proxys-404-set-sound-records-aside.md) | 2027-01-09 | fixed | rows/01, outside/04 |
 | [A record with both the key and the path `m.ts` failed under a format](bugs/stores/a-key-beside-its-path-failed-under-a-format.md) | 2027-01-09 | fixed | K46 |
 | [A record's own scale and unit were ignored](bugs/stores/a-records-own-scale-and-unit-were-ignored.md) | 2027-01-09 | fixed | keyed/18 |
@@ -889,7 +899,7 @@
 | [An old floor refused a local log's new records](bugs/workers/an-old-floor-refused-a-local-logs-new-records.md) | 2027-01-06 | fixed | N11 |
 | [Backlogs of large rows, and wide tables, ended every pool](bugs/workers/backlogs-and-wide-tables-ended-pools.md) | 2027-01-06 | fixed | E3 |
 | [Exit code 3 followed saved changes](bugs/workers/exit-code-3-followed-saved-changes.md) | 2027-01-06 | fixed | B10 |
-| [Files at a former location, and those that a server had open, were never freed](bugs/workers/files-at-a-former-location-were-never-freed.md) | 2027-01-06 | open | E25 |
+| [Files at a former location, and those that a server had open, were never freed](bugs/workers/files-at-a-former-location-were-never-freed.md) | 2027-01-06 | fixed | E25 |
 | [Large records that did not compress ended every pool](bugs/workers/records-that-did-not-compress-ended-every-pool.md) | 2027-01-06 | fixed | E43 |
 | [One failure at the start disabled a process for good](bugs/workers/one-failure-at-the-start-disabled-a-process.md) | 2027-01-06 | fixed | E6 |
 | [One fold under a fast clock stopped all later ones](bugs/workers/a-fold-under-a-fast-clock-stopped-all-later-ones.md) | 2027-01-06 | fixed | E34 |
@@ -933,7 +943,8 @@
 | [A column's default keeps a deleted row](bugs/workers/a-column-default-kept-a-deleted-row.md) | 2027-01-09 | fixed | keyed/63 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
 | [A damaged record stops every lane of a keyed table](bugs/workers/a-damaged-record-stopped-every-lane-of-a-keyed-table.md) | 2027-01-09 | fixed | keyed/64 |
-| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | fixed | keyed/24, keyed/80, K7 |
+| [A deferrable key's row was lost to the rule for defaults](bugs/workers/a-deferred-keys-row-was-taken-for-a-default.md) | 2027-01-09 | fixed |  |
+| [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
 | [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
 | [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21, inputs/32 |
@@ -951,10 +962,11 @@
 | [A long array in a plain string column turned null](bugs/workers/a-long-array-in-a-string-turned-null.md) | 2027-01-09 | fixed |  |
 | [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
+| [A mended record replaced a newer one of another lane](bugs/workers/a-mended-record-replaced-a-newer-one.md) | 2027-01-09 | fixed |  |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
-| [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | open | K34, nodes/61 |
+| [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
 | [A purge left erased values in the bounds of manifests, indexes and heads](bugs/workers/a-purge-left-values-in-bounds.md) | 2027-01-09 | fixed | rows/06, rows/07 |
 | [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
 | [A purge offered no way to erase the order of remembered deletes](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | fixed | leads/11, leads/85 |
@@ -993,6 +1005,7 @@
 | [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
 | [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
 | [Completing updates stopped a lane, or ended every pool](bugs/workers/completing-updates-stopped-lanes-and-pools.md) | 2027-01-09 | fixed | keyed/09, stress/02 |
+| [Debezium's old values showed in a column that was added again](bugs/workers/debeziums-old-values-showed-in-a-column-added-again.md) | 2027-01-09 | open | keyed/42 |
 | [Dropped columns starved a statement](bugs/workers/dropped-columns-starved-a-statement.md) | 2027-01-09 | fixed | rows/97 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
@@ -1004,6 +1017,7 @@
 | [Parquet values were changed to fit](bugs/workers/parquet-values-were-changed-to-fit.md) | 2027-01-09 | fixed | inputs/17 |
 | [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
 | [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
+| [Replaced cached files stayed under an old pin, and in an idle catalog](bugs/workers/replaced-cached-files-stayed-under-an-old-pin.md) | 2027-01-09 | fixed | suspects/16 |
 | [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
 | [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
 | [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |
