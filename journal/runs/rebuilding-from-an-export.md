@@ -34,3 +34,4 @@ Seed 1000027 failed for a reason that no exemption covers: [the export believed 
 ## On real stores
 
 The simulation has only local stores. `RebuiltFromExportLongIT` plays one such history on Kafka, PostgreSQL and S3, with a plain and a keyed table, loads, statements, bad records and an old backup. It hides no place and relocates nothing.
+With MinIO it passes, and fails on 30b91500, where a bad record is gone. Both cases of `PurgeLeavesNothingLongIT` fail there too, since the value is left.

@@ -1,8 +1,8 @@
 # A collector trimmed a table that had just arrived
 
-Date: 2027-01-09. Area: recovery. Status: fixed.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: operator/01.
 
-Found by reading the fix of [keyed/62](../workers/a-log-was-trimmed-under-a-table-that-came-back.md).
+Found by reading the fix of [keyed/62](../workers/a-log-was-trimmed-under-a-table-that-came-back.md). An independent test of the operator's tools showed it without a race, between two catalogs.
 
 **How it showed.** A collector read its retention. Another table was then relocated to its log, and the collector trimmed records that only the log had. Also, a table that was relocated twice stopped its first log's trimming.
 

@@ -314,6 +314,7 @@ public final class TableCommand extends CatalogCommand {
                                         relocated,
                                         catalog().catalogTag().join().restoredAt()))),
                 "Relocated " + source);
+        NamePlating.post(catalog(), StoreSettings.ofThisProcess(), name);
     }
 
     @Command(description = "Say where and when 'fedcat workers' moves the rows of a log or a row store.")

@@ -13,6 +13,9 @@ public interface FileInventory {
      */
     List<String> filesOfRows();
 
+    /** The locations from which the store was relocated, as far as its manifests name files there. */
+    List<String> formerLocations();
+
     /** Whether a snapshot is left that was written under a lower token. */
     boolean hasSnapshotBelow(long token);
 

@@ -143,6 +143,24 @@ final class KeptData implements AutoCloseable {
         present.sources().stream()
                 .filter(source -> source.kind() != SourceKind.LOG)
                 .forEach(source -> stores.takeOverIfRestored(present, source));
+        logsOfALaterTable(present).forEach(log -> stores.log(present, log).keepHoldsFromBefore(restoredAt));
+    }
+
+    /** They may have the hold of a lost table of its name. */
+    private Stream<Source> logsOfALaterTable(Table present) {
+        return present.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG && restoredAt > 0 && present.id() > restoredAt);
+    }
+
+    /** A collector would give them keep marks again. The table's own hold takes their place. */
+    private void endLostHolds(Table present) {
+        logsOfALaterTable(present).forEach(source -> {
+            LogStore log = stores.log(present, source);
+            if (!log.kept().isEmpty() && log.holds().wasHeldBefore(restoredAt, name())) {
+                stores.join(present, source, present.schema().id());
+                log.holds().release(name(), restoredAt - 1);
+            }
+        });
     }
 
     /** A table that was created after the backup has another id than the one that was created in its place, and so other directories. */
@@ -169,16 +187,41 @@ final class KeptData implements AutoCloseable {
                         && !known.contains(lost)
                         && source.kind() != SourceKind.LOG
                         && !source.showsAttachedTable()) {
-                    Retention.Departed gone = new Retention.Departed(
-                            retention.version() + 1, restoredAt, lost, source.name(), source.kind(), source.location());
-                    // An export takes nothing over, since the table may be alive in the catalog that was backed up.
-                    Store store = toDiscard
-                            ? stores.openToVacate(retention.catalogId(), present.name(), gone, restoredAt)
-                            : stores.open(retention.catalogId(), present.name(), gone);
-                    places.add(new Place(source.name(), store, LaneBounds.NONE, List.of(), Optional.of(gone)));
+                    if (addLost(lost, source, toDiscard) instanceof FileStore files) {
+                        files.inventory().formerLocations().stream()
+                                .map(source::at)
+                                .filter(former -> wasUsedSinceTheRestore(departureOf(lost, former)))
+                                .forEach(former -> addLost(lost, former, toDiscard));
+                    }
                     lostNamesakes.add(lost);
                 }
             }
+        }
+    }
+
+    private Store addLost(long tableId, Source source, boolean toDiscard) {
+        Retention.Departed gone = departureOf(tableId, source);
+        // An export takes nothing over, since the table may be alive in the catalog that was backed up.
+        Store store = toDiscard
+                ? stores.openToVacate(retention.catalogId(), name(), gone, restoredAt)
+                : stores.open(retention.catalogId(), name(), gone);
+        places.add(new Place(source.name(), store, LaneBounds.NONE, List.of(), Optional.of(gone)));
+        return store;
+    }
+
+    private Retention.Departed departureOf(long tableId, Source source) {
+        return new Retention.Departed(
+                retention.version() + 1, restoredAt, tableId, source.name(), source.kind(), source.location());
+    }
+
+    /** Otherwise this catalog may be a trial on a copy of the store, whose manifests name the files of the original. */
+    private boolean wasUsedSinceTheRestore(Retention.Departed former) {
+        try {
+            return stores.namePlates(Tenancy.of(retention.catalogId(), name(), former)).all().values().stream()
+                    .anyMatch(plate -> plate.tableId() > restoredAt);
+        } catch (StoreException outOfReach) {
+            // The store whose manifests lead there reports it as unreadable.
+            return false;
         }
     }
 
@@ -194,6 +237,11 @@ final class KeptData implements AutoCloseable {
 
     List<BadRecordFiles> badRecordsOfLostNamesakes() {
         return placesOfLostNamesakes()
+                // A relocation has copied those of a former location.
+                .filter(place -> place.departed()
+                        .orElseThrow()
+                        .location()
+                        .equals(table.orElseThrow().source(place.source()).location()))
                 .map(Place::store)
                 .filter(FileStore.class::isInstance)
                 .map(files -> ((FileStore) files).badRecords())
@@ -364,6 +412,7 @@ final class KeptData implements AutoCloseable {
                     "nothing was discarded, because a lost table of this name has bad records, which no export has. First run: fedcat bad-records %s --move-to FILE"
                             .formatted(name()));
         }
+        table.ifPresent(this::endLostHolds);
         boolean isSalvaged = keeping.stream().anyMatch(place -> place.store().isSalvaged());
         if (isSalvaged) {
             table.ifPresent(this::giveUpMovedRecords);

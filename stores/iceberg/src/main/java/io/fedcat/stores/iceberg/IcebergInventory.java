@@ -52,6 +52,14 @@ final class IcebergInventory implements FileInventory {
     }
 
     @Override
+    public List<String> formerLocations() {
+        return formers.stream()
+                .filter(former -> !former.isSamePlaceAs(layout))
+                .map(former -> former.layout().root())
+                .toList();
+    }
+
+    @Override
     public List<String> originals() {
         DataFileCensus census = new DataFileCensus(io, layout);
         Stream<String> metadata = Stream.concat(
