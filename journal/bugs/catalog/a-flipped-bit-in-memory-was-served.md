@@ -19,15 +19,16 @@ Recorded as a limit of [the running hash](../../decisions/running-hash.md#limits
 Those are graphs of objects, and had no checksum. A cut showed a column under another name.
 
 **Fix.** Each part that versions share has its own sum: a chunk of columns, fields or marks, a chunk of 64 lanes, a manifest. It is checked whenever the part is encoded or copied, so a commit gives no damaged part a new sum.
-`CheckedTable` sums a table's other names and numbers, on voters and read replicas. The encodings that a node keeps, the history in its heap, pins and notes have sums too.
+`CheckedTable` sums a table's other names and numbers, on voters and read replicas. The encodings that a node keeps, the history in its heap, claims, outcomes, pins and notes have sums too.
 
 **Not built.** One sum for a whole table would cost each publish and each warm cut a pass over all its lanes and manifests. Comparing voters in the background finds a bit only after it was served.
 
-**Test.** `DamagedMemoryTest.aFlippedBitInABusyTableIsNeverServed` and `noCommitGivesAFlippedBitANewChecksum`.
+**Test.** `DamagedMemoryTest.aFlippedBitInABusyTableIsNeverServed` and the two tests after it.
 
 **Cost.** Eight bytes for each 64 lanes and each manifest, and about 70 for a busy table. Each use reads the parts that it touches once more, in clients too.
+In one run of `FleetCost 50000` beside the release before, a commit took 6.6 µs in place of 6.0. That was before claims and outcomes had their sums.
 
 ## Still open
 
-Claims, grants, outcomes, row counts, what only the rules keep of a table, and the indexes have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome. No fix of those was tried.
+Grants, row counts, what only the rules keep of a table, and the indexes have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome. A look-up that misses reads no value that could be checked, so every node of every index would need a sum. That was not tried.
 No program can notice a bit that flips after its last check, as in a reply's buffer, or one in its own code. ECC memory covers all of this.

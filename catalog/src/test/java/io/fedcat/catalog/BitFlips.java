@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Does to the heap what failing memory would. */
@@ -44,9 +45,10 @@ final class BitFlips {
                 flips.add(() -> bytes[at + 1] ^= 2);
             }
         } else if (object instanceof long[] numbers) {
-            if (numbers.length > 0 && value.equals(Long.toString(numbers[0]))) {
-                flips.add(() -> numbers[0] ^= 2);
-            }
+            IntStream.range(0, numbers.length)
+                    .filter(at -> value.equals(Long.toString(numbers[at])))
+                    .findFirst()
+                    .ifPresent(at -> flips.add(() -> numbers[at] ^= 2));
         } else {
             for (Object part : partsOf(object)) {
                 find(value, part);

@@ -14,10 +14,14 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.DamagedMemory;
+import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
@@ -53,9 +57,21 @@ class DamagedMemoryTest {
         }
     }
 
-    /** The texts of a column, a location, a manifest, a snapshot, an earlier commit's author, a pin and a note, and a lane's end. */
+    /** The texts of a column, a location, a manifest, a snapshot, an earlier commit's author, a pin, a note and a claim; a lane's end, and a claim's expiry. */
     @ParameterizedTest
-    @ValueSource(strings = {"pallets", "/rows", "waiting", "folded", "historian", "reporter", "so-far", "7000001"})
+    @ValueSource(
+            strings = {
+                "pallets",
+                "/rows",
+                "waiting",
+                "folded",
+                "historian",
+                "reporter",
+                "so-far",
+                "claimant",
+                "7000001",
+                "77777"
+            })
     void aFlippedBitInABusyTableIsNeverServed(String value) {
         Fixture f = busy();
         List<String> before = answersOf(f.catalog);
@@ -82,6 +98,19 @@ class DamagedMemoryTest {
         assertThatThrownBy(() -> f.save(changes)).matches(DamagedMemory::caused);
     }
 
+    /** With a damaged id, the retry would apply again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"only-once", "reporter"})
+    void aRetryGetsNoDamagedOutcome(String value) {
+        Fixture f = new Fixture();
+        f.send(new RequestId(f.now(), "only-once"), new TakePin("p", null, "reporter", 1000));
+        f.submit(new ReleasePin("p")).orThrow();
+
+        assertThat(flips.inEach(value, f.catalog)).isPositive();
+        assertThatThrownBy(() -> f.send(new RequestId(f.now(), "only-once"), new TakePin("p", null, "reporter", 1000)))
+                .matches(DamagedMemory::caused);
+    }
+
     /** Other tests share the JVM's constants. */
     @AfterEach
     void mend() {
@@ -90,6 +119,8 @@ class DamagedMemoryTest {
 
     private static Fixture busy() {
         Fixture f = new Fixture(1000);
+        f.submit(new AcquireClaim(Fixture.EVENTS, "rows", ClaimKind.WRITE, LaneSet.NONE, "claimant", 77_777, false))
+                .orThrow();
         f.publish("log", 0, 7_000_001);
         f.save(f.copy("log", 0, 1));
         long folder = f.claim("files", ClaimKind.WRITE);
@@ -116,6 +147,7 @@ class DamagedMemoryTest {
                         catalog.cut(List.of(Fixture.EVENTS)),
                         catalog.history(Fixture.EVENTS, null, 10),
                         catalog.pins(),
+                        catalog.claims(Fixture.EVENTS),
                         catalog.progress(Fixture.EVENTS))
                 .map(answer -> new String(Json.write(answer), ISO_8859_1))
                 .toList();

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.claims;
 
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.codec.MemorySum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,17 +28,23 @@ final class ClaimTree {
     /**
      * @param ways nodes, or claims at the lowest level
      * @param dueMs for a claim its expiry, and for a node a time before which none of its claims expires
+     * @param sums for a claim, the checksum of it and its expiry
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Node(@Nullable Object[] ways, long[] dueMs) {
+    private record Node(@Nullable Object[] ways, long[] dueMs, int[] sums) {
         static Node empty() {
             long[] dueMs = new long[WAYS];
             Arrays.fill(dueMs, NEVER);
-            return new Node(new Object[WAYS], dueMs);
+            return new Node(new Object[WAYS], dueMs, new int[WAYS]);
         }
 
         Node copy() {
-            return new Node(ways.clone(), dueMs.clone());
+            return new Node(ways.clone(), dueMs.clone(), sums);
+        }
+
+        long checkedExpiryOf(Claim claim, int way) {
+            MemorySum.require(sums[way], sumOf(claim, dueMs[way]), "a claim");
+            return dueMs[way];
         }
 
         long firstDueMs() {
@@ -76,7 +83,8 @@ final class ClaimTree {
     /** Of a claim that it has. */
     long expiryOf(long token) {
         Node lowest = lowestFor(token);
-        return lowest == null ? NEVER : lowest.dueMs[wayOf(token, 0)];
+        int way = wayOf(token, 0);
+        return lowest != null && lowest.ways[way] instanceof Claim claim ? lowest.checkedExpiryOf(claim, way) : NEVER;
     }
 
     /** Those that it has. It takes each step for all the tokens before the next, so the processor waits for many places at once. */
@@ -161,7 +169,20 @@ final class ClaimTree {
         int way = wayOf(claim.token(), shift);
         changed.ways[way] = shift == 0 ? claim : put((Node) changed.ways[way], shift - BITS, claim, shared);
         changed.dueMs[way] = Math.min(changed.dueMs[way], claim.expiresAtMs());
-        return changed;
+        if (shift > 0) {
+            return changed;
+        }
+        int[] sums = shared ? changed.sums.clone() : changed.sums;
+        sums[way] = sumOf(claim, changed.dueMs[way]);
+        return new Node(changed.ways, changed.dueMs, sums);
+    }
+
+    private static int sumOf(Claim claim, long expiresAtMs) {
+        long sum = MemorySum.add(claim.token() ^ claim.ttlMs(), claim.lanes().hashCode());
+        sum = MemorySum.add(
+                MemorySum.add(sum, claim.table().namespace()), claim.table().name());
+        sum = MemorySum.add(MemorySum.add(MemorySum.add(sum, claim.source()), claim.holder()), claim.principal());
+        return Long.hashCode(sum ^ expiresAtMs);
     }
 
     private static Node without(Node node, int shift, long token) {
@@ -172,7 +193,9 @@ final class ClaimTree {
     }
 
     private static Node renewedBelow(Node node, int shift, long[] tokens, int from, int to, long clockMs) {
-        Node changed = shift == 0 ? new Node(node.ways, node.dueMs.clone()) : new Node(node.ways.clone(), node.dueMs);
+        Node changed = shift == 0
+                ? new Node(node.ways, node.dueMs.clone(), node.sums.clone())
+                : new Node(node.ways.clone(), node.dueMs, node.sums);
         for (int first = from, next = from; first < to; first = next) {
             int way = wayOf(tokens[first], shift);
             while (next < to && wayOf(tokens[next], shift) == way) {
@@ -180,6 +203,7 @@ final class ClaimTree {
             }
             if (node.ways[way] instanceof Claim claim) {
                 changed.dueMs[way] = clockMs + claim.ttlMs();
+                changed.sums[way] ^= Long.hashCode(node.dueMs[way] ^ changed.dueMs[way]);
             } else if (node.ways[way] instanceof Node below) {
                 changed.ways[way] = renewedBelow(below, shift - BITS, tokens, first, next, clockMs);
             }
@@ -194,6 +218,7 @@ final class ClaimTree {
             if (due instanceof Node below) {
                 link(changed, way, unexpired(below, clockMs, ended));
             } else if (due instanceof Claim claim) {
+                var unused = node.checkedExpiryOf(claim, way);
                 ended.accept(claim);
                 link(changed, way, null);
             }
@@ -212,7 +237,7 @@ final class ClaimTree {
             if (node.ways[way] instanceof Node below) {
                 visit(below, visitor);
             } else if (node.ways[way] instanceof Claim claim) {
-                visitor.accept(claim, node.dueMs[way]);
+                visitor.accept(claim, node.checkedExpiryOf(claim, way));
             }
         }
     }

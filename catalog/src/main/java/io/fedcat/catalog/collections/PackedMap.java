@@ -2,6 +2,7 @@ package io.fedcat.catalog.collections;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.function.ToIntBiFunction;
@@ -21,7 +22,11 @@ public final class PackedMap {
     private final int count;
     private final Index index;
 
-    private PackedMap(byte[] bytes, int length, int count, Index index) {
+    /** The sum of all its bytes, which shows a flipped bit to whoever reads them all. */
+    private final byte checksum;
+
+    private PackedMap(byte[] bytes, int length, int count, Index index, int checksum) {
+        this.checksum = (byte) checksum;
         this.bytes = bytes;
         this.length = length;
         this.count = count;
@@ -29,15 +34,16 @@ public final class PackedMap {
     }
 
     public static PackedMap empty() {
-        return new PackedMap(new byte[0], 0, 0, new Index());
+        return new PackedMap(new byte[0], 0, 0, new Index(), 0);
     }
 
     public static PackedMap read(ByteReader in) {
         byte[] bytes = in.bytes();
-        return new PackedMap(bytes, bytes.length, in.upTo(bytes.length), new Index());
+        return new PackedMap(bytes, bytes.length, in.upTo(bytes.length), new Index(), sumOf(bytes, 0, bytes.length));
     }
 
     public void write(ByteWriter out) {
+        requireIntact();
         out.number(length).raw(bytes, length).number(count);
     }
 
@@ -58,8 +64,12 @@ public final class PackedMap {
                 // A later value may have added entries.
                 if (Index.hashIn(slots[slot]) == hash && offset < length) {
                     ByteReader entry = new ByteReader(bytes, offset, length);
-                    if (Arrays.equals(entry.bytes(), key)) {
-                        return entry.bytes();
+                    byte[] found = entry.bytes();
+                    byte[] value = entry.bytes();
+                    MemorySum.require(
+                            Index.sumIn(slots[slot]), sumOf(bytes, offset, length - entry.remaining()), "an outcome");
+                    if (Arrays.equals(found, key)) {
+                        return value;
                     }
                 }
             }
@@ -67,16 +77,27 @@ public final class PackedMap {
         }
     }
 
-    /** Is given a key as a stretch of an array, which it must not change. */
-
     /** In the order in which the keys were added. */
     public int[] hashesOfEntries(ToIntBiFunction<byte[], byte[]> hash) {
+        requireIntact();
         int[] hashes = new int[count];
         ByteReader in = new ByteReader(bytes, 0, length);
         for (int i = 0; i < count; i++) {
             hashes[i] = hash.applyAsInt(in.bytes(), in.bytes());
         }
         return hashes;
+    }
+
+    private void requireIntact() {
+        MemorySum.require(checksum, sumOf(bytes, 0, length), "the outcomes");
+    }
+
+    private static byte sumOf(byte[] bytes, int from, int to) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += bytes[i];
+        }
+        return (byte) sum;
     }
 
     private int hashOfNext(ByteReader in) {
@@ -94,10 +115,11 @@ public final class PackedMap {
             int most = length + key.length + value.size() + 2 * LONGEST_LENGTH;
             byte[] grown = newest && most <= bytes.length ? bytes : Arrays.copyOf(bytes, most + most / 2);
             int end = append(grown, append(grown, length, key, key.length), value.array(), value.size());
+            byte sum = sumOf(grown, length, end);
             if (newest) {
-                index.add(Index.hashOf(key, 0, key.length), length);
+                index.add(Index.hashOf(key, 0, key.length), length, sum);
             }
-            return new PackedMap(grown, end, count + 1, newest ? index : new Index());
+            return new PackedMap(grown, end, count + 1, newest ? index : new Index(), checksum + sum);
         }
     }
 
@@ -116,17 +138,20 @@ public final class PackedMap {
     /** Most of the maps that a snapshot holds are never asked for a key, so an index is built only then. */
     private Index indexed() {
         if (index.count < count) {
+            requireIntact();
             ByteReader in = new ByteReader(bytes, 0, length);
             for (int i = 0; i < count; i++) {
                 int offset = length - in.remaining();
-                index.add(hashOfNext(in), offset);
+                index.add(hashOfNext(in), offset, sumOf(bytes, offset, length - in.remaining()));
             }
         }
         return index;
     }
 
-    /** Where each entry starts, by the hash of its key. A slot has both, so that no other entry need be read. */
+    /** Where each entry starts, by the hash of its key. A slot has both, so that no other entry need be read, and the sum of the entry's bytes. */
     private static final class Index {
+        private static final int HASH_MASK = 0xFF_FFFF;
+        private static final int SUM_SHIFT = Long.SIZE - Byte.SIZE;
         private static final long FREE = 0;
         private static final long[] NO_ENTRIES = {FREE};
 
@@ -139,7 +164,7 @@ public final class PackedMap {
         private long[] slots = NO_ENTRIES;
         private int count;
 
-        void add(int hash, int offset) {
+        void add(int hash, int offset, byte sum) {
             if (3 * ++count > 2 * slots.length) {
                 long[] old = slots;
                 slots = new long[2 * old.length];
@@ -149,7 +174,7 @@ public final class PackedMap {
                     }
                 }
             }
-            put((long) hash << Integer.SIZE | (offset + 1L));
+            put((long) sum << SUM_SHIFT | (long) hash << Integer.SIZE | (offset + 1L));
         }
 
         private void put(long entry) {
@@ -161,7 +186,11 @@ public final class PackedMap {
         }
 
         static int hashIn(long entry) {
-            return (int) (entry >> Integer.SIZE);
+            return (int) (entry >> Integer.SIZE) & HASH_MASK;
+        }
+
+        static byte sumIn(long entry) {
+            return (byte) (entry >> SUM_SHIFT);
         }
 
         static int offsetIn(long entry) {
@@ -173,7 +202,7 @@ public final class PackedMap {
             for (int i = from; i < to; i++) {
                 hash = Long.rotateLeft((hash ^ key[i]) * 0x9E3779B97F4A7C15L, 29);
             }
-            return (int) hash;
+            return (int) hash & HASH_MASK;
         }
 
         int home(int hash) {
