@@ -1,8 +1,10 @@
 package io.fedcat.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.audit.Backlogs;
@@ -37,6 +39,7 @@ import io.fedcat.server.rejoin.RejoinGate;
 import io.fedcat.server.rejoin.Witness;
 import io.fedcat.server.replica.Feed;
 import io.fedcat.server.replica.RecentChanges;
+import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.security.ForwardedCallers;
 import io.fedcat.server.security.Security;
@@ -45,6 +48,7 @@ import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskProbe;
 import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.GenerationStore;
+import io.fedcat.server.tls.ReloadingValue;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.LeaderServices;
 import io.fedcat.server.write.LevelSupport;
@@ -52,6 +56,7 @@ import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +130,8 @@ final class Server {
                 backlogs::gapNanos);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
-        VotersOnly votersOnly = new VotersOnly(config, peers, disk::voters, raft::beingAdded);
+        VotersOnly votersOnly =
+                new VotersOnly(config, configuredPeers(config, configFile), peers, disk::voters, raft::beingAdded);
         LevelSupport levels = new LevelSupport(
                 config.member(), peers, () -> Stream.concat(nodeDirectory.participants(), raft.beingAdded().stream()));
         Forwarder forwarder = new Forwarder(
@@ -156,7 +162,10 @@ final class Server {
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.guardLevel(() -> raft.machine().catalog().level());
         peers.listen(Map.ofEntries(
-                entry(MessageType.RAFT, votersOnly.guard(raft.inbox()::receive)),
+                entry(MessageType.RAFT, votersOnly.guard((from, message) -> {
+                    recovery.heardFrom(from);
+                    return raft.inbox().receive(from, message);
+                })),
                 entry(MessageType.VOTERS, votersOnly::answer),
                 entry(MessageType.CONFIRM, readIndex::answer),
                 entry(MessageType.AUDIT, auditor.handler(votersOnly)),
@@ -214,6 +223,16 @@ final class Server {
                 disk.term(),
                 disk.position());
         return new Server(directory, raft, api);
+    }
+
+    /** With security, only its file can tell a node of a voter that joined while it was cut off. So the file is followed. */
+    private static Supplier<List<Member>> configuredPeers(NodeConfig config, Path configFile) throws IOException {
+        if (config.security() == null) {
+            return config::peers;
+        }
+        return ReloadingValue.from(
+                List.of(configFile.toString()),
+                contents -> ConfigFile.parse(contents.get(0).getBytes(UTF_8)).peers())::get;
     }
 
     private static Supplier<CompletableFuture<Catalog>> confirmedCatalog(Peers peers, ReadBarrier barrier) {

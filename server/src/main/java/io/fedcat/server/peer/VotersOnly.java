@@ -26,6 +26,7 @@ public final class VotersOnly {
     private static final long PAUSE_MS = 100;
 
     private final NodeConfig config;
+    private final Supplier<List<Member>> configured;
     private final Network peers;
     private final Supplier<List<Member>> voters;
     private final Supplier<List<Member>> beingAdded;
@@ -36,11 +37,19 @@ public final class VotersOnly {
     private List<Member> knownWhenNamed = List.of();
     private boolean asking;
 
-    /** @param beingAdded those whom this node is adding as voters, and who may have to download its snapshot first */
+    /**
+     * @param configured the peers that its file has now
+     * @param beingAdded those whom this node is adding as voters, and who may have to download its snapshot first
+     */
     public VotersOnly(
-            NodeConfig config, Network peers, Supplier<List<Member>> voters, Supplier<List<Member>> beingAdded) {
+            NodeConfig config,
+            Supplier<List<Member>> configured,
+            Network peers,
+            Supplier<List<Member>> voters,
+            Supplier<List<Member>> beingAdded) {
         this.beingAdded = beingAdded;
         this.config = config;
+        this.configured = configured;
         this.peers = peers;
         this.voters = voters;
     }
@@ -78,7 +87,7 @@ public final class VotersOnly {
     }
 
     private Stream<Member> believed() {
-        return Stream.of(voters.get(), config.peers(), beingAdded.get()).flatMap(List::stream);
+        return Stream.of(voters.get(), configured.get(), beingAdded.get()).flatMap(List::stream);
     }
 
     /** Completes on the peer loop, once one has named the node, or all have answered or failed. */

@@ -14,7 +14,9 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ public final class Recovery {
 
     private volatile RecoveryRound last;
 
+    /** Those whom the next round asks besides. */
+    private final Set<Member> callers = ConcurrentHashMap.newKeySet();
+
     /** The generation that this process has chosen for a new witness, and sends with its queries; 0 if none. */
     private long announced;
 
@@ -69,6 +74,16 @@ public final class Recovery {
         return gate.generations()
                 .recordAnnounced(asker, DiskReport.announcedIn(query))
                 .thenApply(unused -> report().encode());
+    }
+
+    /**
+     * Notes the sender of a Raft message. It may be a voter that joined while this node was down, and the only one that is left to
+     * confirm its witness. Like a configured peer's, its answer counts only if the best log names it.
+     */
+    public void heardFrom(Member node) {
+        if (!gate.isOpen()) {
+            callers.add(node);
+        }
     }
 
     /** Whether a node says that it is cleared. One that does not answer is not. */
@@ -199,7 +214,9 @@ public final class Recovery {
         }
         Map<Member, DiskReport> answers = new HashMap<>();
         CompletableFuture<Void> ended = new CompletableFuture<>();
-        CompletableFuture<?>[] queries = Stream.of(last.voters(), disk.voters(), config.peers())
+        List<Member> heard = mayResume() ? List.copyOf(callers) : List.of();
+        callers.clear();
+        CompletableFuture<?>[] queries = Stream.of(last.voters(), disk.voters(), config.peers(), heard)
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))

@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,10 +24,11 @@ class VotersOnlyTest implements Network {
             """.getBytes(UTF_8), NodeConfig.class);
 
     private final EventLoop loop = new DefaultEventLoop();
+    private final List<Member> peersOfC = new CopyOnWriteArrayList<>();
     private final VotersOnly atB =
-            new VotersOnly(CONFIG, this, () -> List.of(member("b"), member("c"), member("d")), List::of);
+            new VotersOnly(CONFIG, List::of, this, () -> List.of(member("b"), member("c"), member("d")), List::of);
     private final Peers.Handler atC = new VotersOnly(
-                    CONFIG, this, () -> List.of(member("a"), member("b"), member("c")), List::of)
+                    CONFIG, () -> peersOfC, this, () -> List.of(member("a"), member("b"), member("c")), List::of)
             .guard((from, request) -> CompletableFuture.completedFuture(request));
 
     @AfterEach
@@ -43,6 +45,13 @@ class VotersOnlyTest implements Network {
     void itDoesNotHearAReadReplica() {
         assertThatThrownBy(() -> send("replica")).hasMessageContaining("expected a voter");
         assertThat(send("b")).containsExactly(7);
+    }
+
+    @Test
+    void itHearsAVoterThatWasAddedToItsFileAfterItStarted() {
+        assertThatThrownBy(() -> send("e")).hasMessageContaining("expected a voter");
+        peersOfC.add(member("e"));
+        assertThat(send("e")).containsExactly(7);
     }
 
     private byte[] send(String from) {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk goes back while a voter joins or leaves, or to before one did. The {@link Ledger} sees any loss. */
 @SuppressWarnings("NullAway.Init") // Cast anew by each test.
@@ -197,9 +199,11 @@ class ChangingVotersTest {
         assertThat(b.gate().isOpen()).isFalse();
     }
 
-    @Test
-    void aVoterThatSleptThroughAChangeResumesWithTheNewcomerAlone() {
-        found(3);
+    /** With three peers in its file, it knows of the newcomer only because that has called. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aVoterThatSleptThroughAChangeResumesWithTheNewcomerAlone(int listed) {
+        found(3, listed);
         b.kill();
         for (List<Node> voters : List.of(List.of(a, b, c, spare), List.of(a, b, spare))) {
             assertThat(cluster.resumes()).isTrue();
@@ -211,6 +215,9 @@ class ChangingVotersTest {
 
         spare.start();
         b.start();
+        if (listed == 3) {
+            b.process().recovery.heardFrom(spare.member);
+        }
 
         assertThat(cluster.resumes()).isTrue();
     }
@@ -237,7 +244,11 @@ class ChangingVotersTest {
 
     /** Leaves {@code a} leading, and the spare node caught up. */
     private void found(int voters) {
-        cluster = new Cluster(voters, 2, witnesses);
+        found(voters, voters + 2);
+    }
+
+    private void found(int voters, int listed) {
+        cluster = new Cluster(voters, 2, listed, witnesses);
         founders = cluster.nodes.subList(0, voters);
         a = founders.get(0);
         b = founders.get(1);

@@ -33,6 +33,11 @@ final class Cluster {
 
     /** Founds a cluster and clears its voters. The spare nodes are down, with empty disks. */
     Cluster(int voters, int spares, Path witnesses) {
+        this(voters, spares, voters + spares, witnesses);
+    }
+
+    /** @param listed how many of the nodes stand in each one's file as its peers */
+    Cluster(int voters, int spares, int listed, Path witnesses) {
         assumeTrue(OS.LINUX.isCurrentOs(), "A witness needs the kernel's boot id.");
         List<Member> members = IntStream.range(0, voters + spares)
                 .mapToObj(i -> Member.parse((char) ('a' + i) + "@host" + i + ":1:2"))
@@ -43,7 +48,7 @@ final class Cluster {
                     "test",
                     member,
                     "",
-                    members,
+                    members.subList(0, listed),
                     witnesses.toString(),
                     null,
                     Map.of(),
