@@ -57,7 +57,7 @@ An entry from before level 15 has no identity, and takes that of the next equal 
 
 ## Rows in another order
 
-From level 15, a note has hashes of 256 to 512 rows at even steps through all that its run wrote, or of every row if they are fewer. They have 53 bits: the samples' 32 bits for a column would match by chance
+These traces have since been [replaced by the rows' origins](../bugs/workers/an-overlap-between-two-traces-doubles-rows.md). From level 15, a note had hashes of 256 to 512 rows at even steps through all that its run wrote, or of every row if they are fewer. They have 53 bits: the samples' 32 bits for a column would match by chance
 in most inputs of ten million rows. An unnamed input that has one is refused, once that run shows no sign of life.
 
 A file is searched before it is written. A pipe is searched batch by batch. Copying it to a file first was rejected, since a producer that never ends its pipe would write nothing after a crash.

@@ -1,6 +1,6 @@
 # A flipped bit in an attached page goes unnoticed
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: K15, outside/19.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: K15, outside/19.
 
 Found by a review of the limits.
 
@@ -8,8 +8,11 @@ Found by a review of the limits.
 
 **Cause.** Its writer gave the page no CRC, and fedcat records no checksum of its own.
 
-**What was tried.** No change was made. An attachment reads only footers. To record checksums, it and each followed snapshot would have to read every page, and each reader would have to check them.
+**Fix.** An attachment reads each data or delete file whose pages have no CRC, and puts its CRC-32C into the snapshot's pointer. A table need not have a store that fedcat may write, so there is no other place.
+To bound the pointer, files fall into 2,048 groups with one sum each. A process reads a file's whole group before it first uses the file, and from then on checks each part that it reads. A follower reads only the files that came or went.
+If a file that went has expired already, the rest of its group counts as first seen then. Earlier releases pass over the sums.
 
-**Test.** The script `outside/19` in `harness/known-issues`.
+**Test.** `AttachedTableIT.aFlippedBitInAPageWithoutACrcFailsTheQueryUntilItIsRestored`.
 
-**Cost.** None.
+**Cost.** By count, 12 bytes of each cut for each such file, up to 24 KiB. Such files are read whole by the attachment, and once by each reader, with one other for each 2,048 that the table has. `--no-checksums` spares that.
+A damaged file fails the others of its group too. A snapshot that an earlier release attached or followed has no sums until it is attached again: taking them unasked could stop the follower of a large lake for hours.

@@ -1,6 +1,6 @@
 # An overlap between two traces doubles rows
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: inputs/78.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: inputs/78.
 
 Found while mending [a reordered ingest](a-reordered-ingest-doubled-its-rows.md).
 
@@ -11,4 +11,11 @@ Found while mending [a reordered ingest](a-reordered-ingest-doubled-its-rows.md)
 **Attempts.** A small file of the failed ingest's own directory is refused by its path, as `RepeatedInputsIT.aSmallFileOfADirectoryWhoseIngestFailedIsRefused` shows. That does not reach rows that were copied elsewhere.
 To know every row, and not refuse inputs of millions by chance, takes about six bytes a row. That is 300 KB through Raft for each batch, and a table need not have a file store for them. It was not built.
 
-**Test.** `harness/known-issues/inputs/78-an-overlap-between-two-traces-doubles-rows.py`.
+**Fix.** The table has those rows already. An unnamed ingest notes the origins that each batch got, and another input is compared with all the rows of those origins, wherever they have moved.
+The origins have a note of their own, which changes in the same commits, so earlier releases can still read the ingest's. If one of those has set that, or a restore has lost it, all later rows of the source count.
+No traces are written any more. Those in older notes are still searched for.
+
+**Test.** `RepeatedInputsIT.anyOneRowOfAFailedIngestIsRefusedAndNoOtherWritersRowIs`.
+
+**Cost.** While an unnamed ingest is unfinished, each other one first reads its rows, and all of the table's row stores. It is refused if it cannot, or if its heap has less than 64 bytes for each. `--id` spares both.
+A row that was since corrected in place or purged is known only if it is among the note's eight samples. An earlier release that finishes such an ingest leaves the note of origins behind.

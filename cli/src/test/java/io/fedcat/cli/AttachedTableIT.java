@@ -29,6 +29,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -473,6 +474,44 @@ class AttachedTableIT extends OnOneNode {
 
         run("sql --csv", "SELECT port FROM port.calls").assertFailed(ExitCode.FAILED, "history");
         run("verify", CALLS).assertFailed(ExitCode.FAILED, "faults");
+    }
+
+    @Test
+    void aRowOfTheAttachedTableDoesNotEnterAgain() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        attach("--replace --accept-other-rows").text();
+        String same = "{\"id\": 3, \"port\": \"Tema\"}";
+        run("ingest", CALLS, Files.writeString(home.resolve("same.jsonl"), same))
+                .assertFailed(ExitCode.FAILED, "would show twice");
+        ingest(3);
+        io.fedcat.model.table.Table ours =
+                client.cut(TableName.parse(CALLS)).join().table();
+        try (Stores stores = new Stores()) {
+            stores.log(ours, ours.source("log"))
+                    .append(0, List.of(same.getBytes(UTF_8), "{\"id\": 4}".getBytes(UTF_8)));
+        }
+
+        run("publisher --once", CALLS).assertFailed(ExitCode.FAILED, "position 1 of lane 0 would show twice");
+        run("bad-records --set-aside", CALLS).text();
+        run("publisher --once", CALLS).text();
+
+        assertThat(ids()).isEqualTo("1 2 3 3 4");
+        assertThat(run("bad-records", CALLS).text()).contains("this very row");
+    }
+
+    @Test
+    void aFlippedBitInAPageWithoutACrcFailsTheQueryUntilItIsRestored() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        attach("--replace --accept-other-rows").text();
+        Path file = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+        byte[] sound = Files.readAllBytes(file);
+        byte[] flipped = sound.clone();
+        flipped[new String(sound, StandardCharsets.ISO_8859_1).indexOf("Tema")] ^= 1;
+
+        Files.write(file, flipped);
+        run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "damaged");
+        Files.write(file, sound);
+        assertThat(run("sql --csv", "FROM port.calls").text()).contains("3,Tema");
     }
 
     private void rewriteAndExpire() throws IOException {

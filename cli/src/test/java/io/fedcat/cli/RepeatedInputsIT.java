@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.request.Commit;
@@ -330,6 +331,23 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
+    void anyOneRowOfAFailedIngestIsRefusedAndNoOtherWritersRowIs() throws IOException {
+        create("id long", "").text();
+        Path before = write("before.csv", "id\n-1\n");
+        Path after = write("after.csv", "id\n-2\n");
+        run("ingest", table, before).text();
+        Path all = write(
+                "all.csv", IntStream.range(0, 50_000).mapToObj(id -> id + "\n").collect(joining("", "id\n", "x\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        for (Path meant : List.of(after, after, before)) {
+            run("ingest", table, meant).text();
+        }
+
+        assertThat(run("ingest", table, write("one.csv", "id\n77\n")).err()).contains("up to row 50000");
+        assertThat(sql(COUNTS)).containsExactly("50004,50002");
+    }
+
+    @Test
     void anIngestIsRecognisedInAnotherSpelling() throws IOException {
         create("id long; fee decimal(9,2); paid boolean", "").text();
         String rows = IntStream.range(0, 50_000)
@@ -379,11 +397,10 @@ class RepeatedInputsIT extends LoadedTables {
         }
 
         assertThat(sql(COUNTS)).containsExactly("300,300");
-        assertThat(notes)
-                .singleElement()
-                .asString()
-                .doesNotContain("\"traces\":")
-                .contains("\"doubt\":", "Upgrade this client");
+        assertThat(notes).hasSize(2);
+        assertThat(new ObjectMapper().readTree(notes.get(0)).fieldNames())
+                .toIterable()
+                .containsExactly("beginning", "target", "done");
     }
 
     private Path large(String name, int first, int last, String codec) throws SQLException {

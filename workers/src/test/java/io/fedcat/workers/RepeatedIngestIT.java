@@ -192,6 +192,7 @@ class RepeatedIngestIT extends OnOneTable {
                 .flatMap(entry -> entry.changes().stream())
                 .filter(change -> change.type().equals("set_progress"))
                 .map(History.Note::summary)
+                .filter(change -> !change.contains(":origins"))
                 .toList();
         assertThat(changes)
                 .filteredOn(change -> change.endsWith(", removed"))

@@ -75,6 +75,17 @@ final class IcebergAttachment {
     @Option(names = "--no-check", description = "Do not look for its rows in the table's other sources first.")
     boolean skipCheck;
 
+    // It saves reading the files whose pages have no CRC to their ends, now and once in each reader. It is off because
+    // a
+    // flipped bit in such a file would change answers. Turn it on if the table is too large to read, and its storage
+    // has checksums. See
+    // journal/bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md.
+    @Option(names = "--no-checksums", description = "Take no checksums of files whose pages have none.")
+    boolean skipSums;
+
+    /** Whether the snapshot goes to a catalog whose format level has room for more than its name. */
+    boolean takesNotes;
+
     /** @param named a metadata file or a directory, or else a table of the REST catalog */
     ExistingTable find(String named) {
         if (rest == null) {
@@ -84,22 +95,25 @@ final class IcebergAttachment {
             return inspect(named);
         }
         RestTable table = new RestTable(rest, warehouse, named);
-        return Stores.inspect(new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata())
+        return Stores.inspect(
+                        new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata(),
+                        takesNotes && !skipSums)
                 .following(follow ? table : null);
     }
 
-    static ExistingTable inspect(String metadata) {
+    private ExistingTable inspect(String metadata) {
         return Stores.inspect(
                 StoreDirectory.isAbsolute(metadata)
                         ? metadata
-                        : Path.of(metadata).toAbsolutePath().toString());
+                        : Path.of(metadata).toAbsolutePath().toString(),
+                takesNotes && !skipSums);
     }
 
     /** @param note is told what the operator should know about a change that goes ahead */
     AttachSource change(Table table, ExistingTable existing, Consumer<String> note) {
         requireOwnLocations(table, existing);
         SourceSpec spec = new ColumnMatcher(
-                        follow && !skipCheck ? existing.comparingKeys() : existing,
+                        (follow || takesNotes) && !skipCheck ? existing.comparingKeys() : existing,
                         table,
                         ColumnOptions.required("--map", fields),
                         absent)

@@ -263,6 +263,7 @@ public final class TableCommand extends CatalogCommand {
                                     "The Iceberg table's current metadata file, or its directory. With --rest, its NAMESPACE.NAME.")
                     String metadata,
             @Mixin IcebergAttachment attachment) {
+        attachment.takesNotes = await(catalog().clock()).level().has(FormatLevel.LEVEL_12);
         ExistingTable existing = attachment.find(metadata);
         edit(name, table -> attachment.change(table, existing, this::note), "Attached " + attachment.source);
     }

@@ -304,7 +304,7 @@ public interface FileStore extends Store {
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
         /** See {@link Stores#inspect}. */
-        ExistingTable inspect(Location metadata, StoreSettings settings);
+        ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums);
 
         /** The location of an Iceberg table that is at or above this location, if one can be seen from here. */
         Optional<String> tableAround(Location location, StoreSettings settings);

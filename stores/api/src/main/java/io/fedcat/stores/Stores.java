@@ -333,9 +333,14 @@ public final class Stores implements AutoCloseable {
      * @throws StoreException if fedcat could not read its rows right
      */
     public static ExistingTable inspect(String metadata) {
+        return inspect(metadata, true);
+    }
+
+    /** @param takesSums whether to read the files that need {@link io.fedcat.stores.attach.FileSums} to their ends */
+    public static ExistingTable inspect(String metadata, boolean takesSums) {
         Location location = new Location(metadata);
         return provider(FileStore.Provider.class, SourceKind.FILES, location)
-                .inspect(location, StoreSettings.ofThisProcess());
+                .inspect(location, StoreSettings.ofThisProcess(), takesSums);
     }
 
     /**

@@ -1,8 +1,11 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.RowHash;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.ColumnValues;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,39 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
         for (int i = 0; i < rows.size(); i++) {
             fit(i, values);
         }
+    }
+
+    /** Checks that no row is one that an attached table shows. */
+    void requireNoneOf(AttachedRows attached, Table table) {
+        if (!AttachedRows.areComparedIn(table)) {
+            return;
+        }
+        ColumnValues values = new ColumnValues(table.schema());
+        int first = attached.among(
+                        table,
+                        IntStream.range(0, rows.size())
+                                .mapToObj(row -> fit(row, values))
+                                .toList())
+                .nextSetBit(0);
+        if (first >= 0) {
+            throw new StoreException(
+                    "expected new rows; found that the attached table has row %s, which would show twice. If rows may repeat, attach that table again with --replace --no-check"
+                            .formatted(firstNumber() + first));
+        }
+    }
+
+    /** The {@link RowHash} of each row that fits. The others are refused before they are written. */
+    long[] hashes(Schema schema) {
+        ColumnValues values = new ColumnValues(schema);
+        return rows.stream()
+                .flatMapToLong(row -> {
+                    try {
+                        return LongStream.of(RowHash.of(values.row(row)));
+                    } catch (CatalogException misfit) {
+                        return LongStream.empty();
+                    }
+                })
+                .toArray();
     }
 
     /** The error for an append that failed. */

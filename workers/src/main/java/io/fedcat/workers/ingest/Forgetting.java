@@ -55,7 +55,7 @@ public record Forgetting(WorkerContext context, @Nullable String source) {
             }
         }
         if (note.tag() != 0) {
-            note.remove();
+            HeldNote.end(note, held.map(HeldNote::beside).orElse(notes.note(id + Footprint.SUFFIX)), false);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SetProgress;
 import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.table.LaneVector;
@@ -29,7 +30,8 @@ public final class IngestNotes {
         this.notes = list.notes().stream()
                 .sorted(Comparator.comparingLong(ProgressList.Entry::ageMs).reversed())
                 .flatMap(entry -> Note.parse(entry.note(), IngestNote.class).stream()
-                        .map(says -> new HeldNote(new Note(context, list.tableId(), entry.id(), entry.tag()), says)))
+                        .map(says ->
+                                HeldNote.in(list, new Note(context, list.tableId(), entry.id(), entry.tag()), says)))
                 .toList();
     }
 
@@ -73,6 +75,11 @@ public final class IngestNotes {
         return mayTrim;
     }
 
+    /** A note that has just been set to say that nothing is written. */
+    HeldNote begun(Note note, IngestNote says) {
+        return HeldNote.in(list, note, says);
+    }
+
     /** The oldest comes first. Notes of other kinds are left out. */
     List<HeldNote> all() {
         return notes;
@@ -112,7 +119,9 @@ public final class IngestNotes {
         TableLog log = new TableLog(context, says.target().source());
         log.fenceAndPublish(pending.writer(), pending.laneCount());
         try {
-            return held.set(says.settled(pending, log.lanesWith(pending.batch(), pending.from())));
+            List<LaneRange> found = log.rangesOf(pending.batch(), pending.from());
+            return held.set(
+                    says.settled(pending, found.stream().map(LaneRange::lane).toList()), found);
         } catch (MissingDataException gone) {
             return held.set(says.withDoubt("'%s' no longer has the records that would tell"
                     .formatted(says.target().source())));

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public final class Ingester {
         switch (table.source(source).kind()) {
             case LOG -> append(batch, table);
             case ROWS -> {
-                insert(batch, token -> List.of());
+                insert(batch, publish -> List.of());
                 ingested += rows.size();
             }
             case FILES -> throw notForFiles(source);
@@ -76,8 +76,8 @@ public final class Ingester {
                 "expected a log or a row store to ingest into; '%s' is a file store", source);
     }
 
-    /** @param alongside gives the commit's other changes, for the token under which the rows are staged */
-    void insert(Batch batch, LongFunction<List<Change>> alongside) {
+    /** @param alongside gives the commit's other changes, for the one that publishes the rows */
+    void insert(Batch batch, Function<Publish, List<Change>> alongside) {
         RowWriter.untilSaved(context, () -> tryInsert(batch, catalog.table(), alongside));
     }
 
@@ -101,7 +101,7 @@ public final class Ingester {
         }
     }
 
-    private Optional<Problem> tryInsert(Batch batch, Table table, LongFunction<List<Change>> alongside) {
+    private Optional<Problem> tryInsert(Batch batch, Table table, Function<Publish, List<Change>> alongside) {
         Source target = table.source(source);
         Map<Integer, List<List<@Nullable Object>>> rowsByLane =
                 batch.byLane(table.schema(), target.lanes().count());
@@ -117,7 +117,7 @@ public final class Ingester {
             writer.turn().report(Step.STAGED, batch.rows().size(), what);
             Publish publish = new Publish(table.name(), source, writer.turn().token(), columns.schemaId(), staged);
             List<Change> changes = new ArrayList<>(List.of(publish));
-            changes.addAll(alongside.apply(writer.turn().token()));
+            changes.addAll(alongside.apply(publish));
             return writer.turn().commit(changes, batch.rows().size(), what);
         }
     }

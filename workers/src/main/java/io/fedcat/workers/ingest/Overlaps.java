@@ -30,6 +30,7 @@ final class Overlaps {
         private final Schema schema;
         private final Samples.Comparison samples;
         private @Nullable Set<Long> hashes;
+        private long @Nullable [] ofValues;
 
         private Rows(Batch batch, Schema schema) {
             this.batch = batch;
@@ -45,6 +46,14 @@ final class Overlaps {
             return samples.countOf(beginning.samples()) > 0;
         }
 
+        boolean haveOneOf(WrittenRows written) {
+            if (ofValues == null) {
+                ofValues = batch.hashes(schema);
+            }
+            return written.hasOneOf(ofValues);
+        }
+
+        /** By the few rows that the note itself tells of. */
         boolean haveOneOf(IngestNote note) {
             RowTraces traces = note.traces();
             if (note.wroteNothing() || traces == null) {

@@ -77,6 +77,14 @@ final class Refusals {
                                         : ". If this is another input, give it a name of its own with --id NAME"));
     }
 
+    /** Nothing can tell whether this input has rows of another. */
+    static StoreException unreadable(Beginning earlier, StoreException why) {
+        return new StoreException(
+                "could not read the rows of an unfinished ingest, which this input may repeat. If this is another input, give it a name of its own with --id NAME. Otherwise finish that ingest, or give it up with --forget "
+                        + quoted(earlier.id()),
+                why);
+    }
+
     private static StoreException refusal(Beginning earlier, String what, String first, String skip) {
         // A run that forgot a note must not forget its own when it is repeated, so that takes a run with no input.
         String forget = earlier.forgot()

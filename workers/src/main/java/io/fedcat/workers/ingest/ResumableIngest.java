@@ -157,7 +157,7 @@ public final class ResumableIngest {
         } catch (StoreException refusal) {
             resumable = false;
             if (batches.held().says().wroteNothing()) {
-                batches.held().note().remove();
+                batches.held().remove();
             }
             throw refusal;
         }
@@ -180,7 +180,7 @@ public final class ResumableIngest {
                             .formatted(Refusals.quoted(held.id()), e.getMessage());
         }
         try {
-            held.note().finish();
+            held.finish();
         } catch (RuntimeException e) {
             if (Note.isLost(e)) {
                 throw e;

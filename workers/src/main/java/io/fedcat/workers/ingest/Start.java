@@ -78,7 +78,11 @@ final class Start {
 
         // From here on the run always has a note, which its replacement would take over.
         List<Copies.Copy> posted = copies.read();
-        HeldNote own = begin(notes, posted, same == null ? freeNote(notes) : same.note(), forget);
+        HeldNote own = begin(
+                same == null ? notes : IngestNotes.read(context),
+                posted,
+                same == null ? freeNote(notes) : same.note(),
+                forget);
         IngestNotes seen = notes;
         for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held, seen))) {
             try {
@@ -88,7 +92,7 @@ final class Start {
                 }
                 remove(settled);
             } catch (StoreException refusal) {
-                own.note().remove();
+                own.remove();
                 throw refusal;
             }
         }
@@ -114,14 +118,20 @@ final class Start {
 
     private final class Noted implements Overlaps.Earlier {
         private final HeldNote held;
+        private final WrittenRows written;
 
         Noted(HeldNote held) {
             this.held = held;
+            this.written = WrittenRows.of(context, held, table.restoredAt());
         }
 
         @Override
         public boolean sharesARowWith(Overlaps.Rows rows) {
-            return rows.haveOneOf(held.says()) || mayLieBetweenTraces(rows.batch(), held.says());
+            // The note's own samples still know rows that have since been corrected or purged.
+            return rows.haveOneOf(held.says())
+                    || (held.footprint() == null
+                            ? mayLieBetweenTraces(rows.batch(), held.says())
+                            : !held.says().wroteNothing() && rows.haveOneOf(written));
         }
 
         @Override
@@ -131,16 +141,19 @@ final class Start {
             for (HeldNote left : abandoned(now, held.says().beginning()::equals)) {
                 // A run whose input only pauses has no batch to settle, and must keep its note.
                 HeldNote settled = left.says().unsettled() == null ? requireReliable(left, now) : takeOver(left, now);
-                if (new Noted(settled).sharesARowWith(rows)) {
+                Noted again = new Noted(settled);
+                if (again.sharesARowWith(rows)) {
+                    again.written.requireNoFailure(settled.says().beginning());
                     throw Refusals.overlaps(settled.says(), rows.batch(), input.batch());
                 }
-                still.add(new Noted(settled));
+                still.add(again);
             }
             return still;
         }
     }
 
     private final class Copied implements Overlaps.Earlier {
+        private final WrittenRows written = new WrittenRows(context, source, Footprint.EMPTY::openUpTo);
         private final Copies.Copy copy;
         private final IngestNotes notes;
 
@@ -151,11 +164,12 @@ final class Start {
 
         @Override
         public boolean sharesARowWith(Overlaps.Rows rows) {
-            return rows.haveOneOf(copy.beginning());
+            return rows.haveOneOf(copy.beginning()) || rows.haveOneOf(written);
         }
 
         @Override
         public List<Overlaps.Earlier> foundIn(Overlaps.Rows rows) {
+            written.requireNoFailure(copy.beginning());
             throw allInDoubt(copy, notes);
         }
     }
@@ -205,7 +219,7 @@ final class Start {
     private boolean mayHaveReadItOtherwise(Beginning earlier, IngestNotes notes) {
         return earlier.path() == null
                 && notes.find(earlier.id())
-                        .filter(held -> held.says().traces() != null)
+                        .filter(held -> held.footprint() != null || held.says().traces() != null)
                         .isEmpty()
                 && input.batch().rows().stream().anyMatch(SpacedRow.class::isInstance);
     }
@@ -266,7 +280,7 @@ final class Start {
     }
 
     private void remove(HeldNote empty) {
-        empty.note().remove();
+        empty.remove();
         copies.remove(copies.of(empty.id()));
     }
 
@@ -311,14 +325,9 @@ final class Start {
                 Samples.of(input.batch(), table.schema(), isLevel14 ? Samples.Spelling.FITTED : Samples.Spelling.GIVEN),
                 isLevel14 && stored != null ? stored.path().toString() : null);
         IngestNote says = new IngestNote(
-                beginning,
-                new IngestTarget(source, table.schema().id(), 0),
-                null,
-                null,
-                null,
-                level.has(FormatLevel.LEVEL_15) ? RowTraces.NONE : null);
+                beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
         try {
-            return new HeldNote(note.begin(says, startedAtNanos), says);
+            return notes.begun(note.begin(says, startedAtNanos), says);
         } catch (CatalogException e) {
             // A node refuses a long note unread, so its own message names no table.
             throw e.code() == ErrorCode.FORBIDDEN

@@ -25,10 +25,10 @@ import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -118,7 +118,7 @@ final class TableLog {
                 .toList();
         Function<LaneRange, RowReader> reader = stampReader(table, last);
         for (LaneRange range : last) {
-            if (!hasBatch(range, batch, reader)) {
+            if (rangeOf(batch, range, reader).isEmpty()) {
                 throw new StoreException(
                         ("expected the ingest's own record at position %d of lane %d of '%s'; found another. The log was"
                                         + " replaced by a copy that lacks some of the rows")
@@ -141,22 +141,19 @@ final class TableLog {
     }
 
     /**
-     * Those of the lanes that have published a record of the batch. A lane has all of its part of a batch, or none.
+     * Where the lanes that have published records of the batch have them. A lane has all of its part of a batch, or none.
      *
      * @param from where to begin looking, by lane
      * @throws MissingDataException if the log no longer has the records
      */
-    Set<Integer> lanesWith(UUID batch, Map<Integer, Long> from) {
+    List<LaneRange> rangesOf(UUID batch, Map<Integer, Long> from) {
         Table table = catalog.table();
         Source log = table.source(source);
         Function<LaneRange, RowReader> reader = stampReader(table, List.of());
-        Set<Integer> found = new TreeSet<>();
-        from.forEach((lane, position) -> {
-            if (hasBatch(range(log, lane, position), batch, reader)) {
-                found.add(lane);
-            }
-        });
-        return found;
+        return new TreeMap<>(from)
+                .entrySet().stream()
+                        .flatMap(start -> rangeOf(batch, range(log, start.getKey(), start.getValue()), reader).stream())
+                        .toList();
     }
 
     private Function<LaneRange, RowReader> stampReader(Table table, List<LaneRange> prefetched) {
@@ -179,19 +176,22 @@ final class TableLog {
                 lane, from, log.lanes().end().get(lane), log.lanes().revisionOf(lane));
     }
 
-    private static boolean hasBatch(LaneRange range, UUID batch, Function<LaneRange, RowReader> reader) {
+    private static Optional<LaneRange> rangeOf(UUID batch, LaneRange range, Function<LaneRange, RowReader> reader) {
+        LongSummaryStatistics found = new LongSummaryStatistics();
         for (LaneRange rest = range; rest.length() > 0; ) {
             try (RowReader records = reader.apply(rest)) {
                 for (Row record = records.next(); record != null; record = records.next()) {
                     if (record.get(0) instanceof String text && new Stamp(text).isOf(batch)) {
-                        return true;
+                        found.accept(record.position());
                     }
                 }
-                return false;
+                break;
             } catch (MisfitException anotherProducers) {
                 rest = rest.onFrom(anotherProducers.position() + 1);
             }
         }
-        return false;
+        return found.getCount() == 0
+                ? Optional.empty()
+                : Optional.of(LaneRange.of(range.lane(), found.getMin(), found.getMax() + 1));
     }
 }

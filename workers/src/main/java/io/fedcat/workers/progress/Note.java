@@ -109,12 +109,17 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
 
     /** Removes it, and has the catalog remember that the work has succeeded. */
     public void finish() {
-        save(new SetProgress(context.table(), tableId, id, tag, 0, null, true, 0));
+        save(removal(true));
     }
 
     /** Removes it, in a commit of its own. */
     public void remove() {
-        save(new SetProgress(context.table(), tableId, id, tag, 0, null));
+        save(removal(false));
+    }
+
+    /** @param finished whether the work has succeeded */
+    public SetProgress removal(boolean finished) {
+        return new SetProgress(context.table(), tableId, id, tag, 0, null, finished, 0);
     }
 
     private Note setUnlessFinishedSince(long nanos, Object value) {

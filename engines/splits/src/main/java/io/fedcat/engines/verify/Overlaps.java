@@ -53,13 +53,17 @@ final class Overlaps {
         this.isNeeded = sources.size() > 1 && sources.stream().anyMatch(Source::showsAttachedTable);
     }
 
+    /** Whether it stands for a column that an attached table lacks. */
+    static boolean isAbsent(Field field) {
+        return field.name().matches("\\d{10}") && Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD;
+    }
+
     /** The key, or else the columns that no attached table lacks. */
     static List<Column> comparedColumns(Table table) {
         Set<Integer> absent = table.sources().stream()
                 .filter(Source::showsAttachedTable)
                 .flatMap(source -> source.mapping().stream())
-                .filter(field ->
-                        field.name().matches("\\d{10}") && Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD)
+                .filter(Overlaps::isAbsent)
                 .map(Field::column)
                 .collect(Collectors.toSet());
         List<Column> all = table.schema().columns();

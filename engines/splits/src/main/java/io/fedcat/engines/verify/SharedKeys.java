@@ -156,7 +156,8 @@ public final class SharedKeys {
         return splits.stream().mapToLong(Split::mostRows).sum();
     }
 
-    private static Source withUnpublished(Stores stores, Table table, Source log) {
+    /** The log as it will be once all its records are published. */
+    public static Source withUnpublished(Stores stores, Table table, Source log) {
         LogStore store = stores.log(table, log);
         LaneBounds published = log.lanes();
         LogEnds ends = store.check(published);

@@ -8,6 +8,7 @@ import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param unbounded the fields for which some manifest has bounds that could hide rows
  * @param hasDeletes whether the snapshot has delete files. Their rows count among {@code rows}.
  * @param followed where workers look for the owner's later snapshots, if they are to
+ * @param sums absent if none were taken. They follow the ids.
  */
 public record ManifestListPointer(
         String path,
@@ -37,7 +39,8 @@ public record ManifestListPointer(
         Map<String, Integer> ids,
         Set<Integer> unbounded,
         boolean hasDeletes,
-        @Nullable RestTable followed) {
+        @Nullable RestTable followed,
+        @Nullable FileSums sums) {
     /** Among {@link #ids}, for a name that belongs to none of the table's fields. */
     public static final int NO_FIELD = -1;
 
@@ -78,11 +81,16 @@ public record ManifestListPointer(
                 ids,
                 unbounded,
                 parts.group(7) != null,
-                parts.group(8) == null ? null : RestTable.parse(URLDecoder.decode(parts.group(8), UTF_8))));
+                parts.group(8) == null ? null : RestTable.parse(URLDecoder.decode(parts.group(8), UTF_8)),
+                Optional.ofNullable(parts.group(5)).flatMap(FileSums::endOf).orElse(null)));
     }
 
     public ManifestListPointer following(@Nullable RestTable table) {
-        return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, table);
+        return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, table, sums);
+    }
+
+    public ManifestListPointer with(@Nullable FileSums taken) {
+        return new ManifestListPointer(path, tableUuid, rows, checksum, ids, unbounded, hasDeletes, followed, taken);
     }
 
     public boolean comparesKeys() {
@@ -92,23 +100,28 @@ public record ManifestListPointer(
     ManifestListPointer withMore(Map<String, Integer> notes) {
         Map<String, Integer> all = new HashMap<>(ids);
         all.putAll(notes);
-        return new ManifestListPointer(path, tableUuid, rows, checksum, all, unbounded, hasDeletes, followed);
+        return new ManifestListPointer(path, tableUuid, rows, checksum, all, unbounded, hasDeletes, followed, sums);
     }
 
     @Override
     public String toString() {
         String plain = path + "#table=" + tableUuid + "&rows=" + rows + "&crc32c="
                 + HexFormat.of().toHexDigits(checksum);
-        if (ids.isEmpty() && unbounded.isEmpty() && !hasDeletes && followed == null) {
+        if (ids.isEmpty()
+                && unbounded.isEmpty()
+                && !hasDeletes
+                && followed == null
+                && (sums == null || sums.byGroup().isEmpty())) {
             return plain;
         }
-        return "%s&ids=%s&unbounded=%s%s%s"
+        return "%s&ids=%s%s&unbounded=%s%s%s"
                 .formatted(
                         plain,
                         new TreeMap<>(ids)
                                 .entrySet().stream()
                                         .map(name -> URLEncoder.encode(name.getKey(), UTF_8) + ":" + name.getValue())
                                         .collect(joining(",")),
+                        Objects.toString(sums, ""),
                         unbounded.stream().sorted().map(String::valueOf).collect(joining(",")),
                         hasDeletes ? "&deletes" : "",
                         followed == null ? "" : "&follow=" + URLEncoder.encode(followed.toString(), UTF_8));

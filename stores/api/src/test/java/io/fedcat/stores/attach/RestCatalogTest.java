@@ -93,7 +93,15 @@ class RestCatalogTest {
     @Test
     void aPointerKeepsWhatIsFollowed() {
         ManifestListPointer pointer = new ManifestListPointer(
-                "/lake/snap.avro", "u", 1, 2, Map.of(), Set.of(), true, new RestTable(url, "s3://w?&table=x", "a.b"));
+                "/lake/snap.avro",
+                "u",
+                1,
+                2,
+                Map.of(),
+                Set.of(),
+                true,
+                new RestTable(url, "s3://w?&table=x", "a.b"),
+                new FileSums(Map.of(7, -1, 2047, 5)));
 
         assertThat(ManifestListPointer.parse(pointer.toString())).contains(pointer);
     }

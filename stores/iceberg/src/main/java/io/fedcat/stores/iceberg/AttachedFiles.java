@@ -9,6 +9,7 @@ import io.fedcat.stores.iceberg.parquet.AttachedFileIO;
 import io.fedcat.stores.iceberg.parquet.Copy;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.Projection;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +44,25 @@ final class AttachedFiles {
 
     AttachedFileIO ioFor(Snapshot attached, List<FileField> fields) {
         return new AttachedFileIO(
-                io, pointerOf(attached).map(ManifestListPointer::ids).orElse(Map.of()), fields);
+                summed(attached).map(FileIO.class::cast).orElse(io),
+                pointerOf(attached).map(ManifestListPointer::ids).orElse(Map.of()),
+                fields);
+    }
+
+    /** Whether a local copy of a file has these fields as the snapshot's sums say, if they say anything. */
+    boolean matchesSums(Path copy, DataFile file, Projection columns, List<FileField> fields) {
+        return Optional.ofNullable(columns.attached())
+                .flatMap(this::summed)
+                .flatMap(files -> files.digestOf(file.path()))
+                .map(digest -> digest.matches(copy, fields))
+                .orElse(true);
+    }
+
+    private Optional<SummedFileIO> summed(Snapshot attached) {
+        return pointerOf(attached)
+                .flatMap(pointer -> Optional.ofNullable(pointer.sums())
+                        .filter(sums -> !sums.byGroup().isEmpty())
+                        .map(sums -> new SummedFileIO(io, cache, attached.id(), pointer, sums)));
     }
 
     /** The fields for which the snapshot's manifests have bounds that could hide rows. */

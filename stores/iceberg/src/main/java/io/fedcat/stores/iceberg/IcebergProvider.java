@@ -128,9 +128,11 @@ public final class IcebergProvider implements FileStore.Provider {
     }
 
     @Override
-    public ExistingTable inspect(Location metadata, StoreSettings settings) {
+    public ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums) {
         try (SupportsPrefixOperations io = fileIo(metadata, settings)) {
-            return new Inspection(metadata.isLocal() ? io : new ShallowFileIO(io)).of(Layout.rootOf(metadata));
+            Inspection inspection = new Inspection(metadata.isLocal() ? io : new ShallowFileIO(io));
+            ExistingTable table = inspection.of(Layout.rootOf(metadata));
+            return takesSums ? inspection.withSums(table) : table;
         }
     }
 

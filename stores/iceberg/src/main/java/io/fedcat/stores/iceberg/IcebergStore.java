@@ -322,7 +322,9 @@ final class IcebergStore implements FileStore {
         Supplier<Optional<Seal>> seal =
                 () -> columns.attached() != null ? Optional.empty() : Seals.of(into, bytes, fields);
         Optional<Seal> sound = seal.get();
-        if (sound.isEmpty() && !LocalCopies.isSound(into, bytes, fields)) {
+        if (sound.isEmpty()
+                && !(LocalCopies.isSound(into, bytes, fields)
+                        && attachedFiles.matchesSums(into, file, columns, fields))) {
             requireLength(file);
             InputFile input =
                     SignedFileIO.of(attachedFiles.ioFor(columns), file).newInputFile(file.path(), file.bytes());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
+import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
@@ -32,6 +33,11 @@ final class Inspection {
 
     Inspection(SupportsPrefixOperations io) {
         this.io = io;
+    }
+
+    /** Reads the files whose pages have no CRC to their ends. */
+    ExistingTable withSums(ExistingTable table) {
+        return table.withSums(new SnapshotSums(io, table.snapshotId(), table.pointer()).take());
     }
 
     ExistingTable of(String fileOrDirectory) {
@@ -62,7 +68,13 @@ final class Inspection {
         if (kept != null && Objects.equals(kept.schemaId(), table.currentSchemaId())) {
             footers.takeOver(before, AttachedSnapshot.fromManifestList(io, attached.id(), before));
         }
-        return Optional.of(of(path, table, footers, null).following(before.followed()));
+        ExistingTable later = of(path, table, footers, null).following(before.followed());
+        FileSums sums = before.sums();
+        return Optional.of(
+                sums == null
+                        ? later
+                        : later.withSums(new SnapshotSums(io, later.snapshotId(), later.pointer())
+                                .takeAfter(new SnapshotSums(io, attached.id(), before), sums)));
     }
 
     private ExistingTable of(String path, TableMetadata table, FooterSurvey footers, @Nullable String laterMetadata) {
@@ -88,6 +100,7 @@ final class Inspection {
                 footers.ids(),
                 footers.unbounded(),
                 !Listing.deleteManifests(io, snapshot).isEmpty(),
+                null,
                 null);
         // A reply that ended early would have given a checksum that no later reader can match.
         AttachedSnapshot.fromManifestList(io, snapshot.snapshotId(), pointer);

@@ -111,51 +111,22 @@ public final class AttachedFile implements InputFile {
         return original.exists();
     }
 
-    private final class Stream extends SeekableInputStream {
-        private final SeekableInputStream pages;
-        private long position;
-
+    private final class Stream extends PositionedStream {
         Stream(SeekableInputStream pages) {
-            this.pages = pages;
+            super(pages);
         }
 
         @Override
-        public long getPos() {
-            return position;
-        }
-
-        @Override
-        public void seek(long to) {
-            position = to;
-        }
-
-        @Override
-        public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
-        }
-
-        @Override
-        public int read(byte[] into, int offset, int most) throws IOException {
-            int count;
+        int readAt(long position, byte[] into, int offset, int most) throws IOException {
             if (position >= getLength()) {
                 return -1;
-            } else if (position >= footerStart) {
-                count = (int) Math.min(most, getLength() - position);
-                System.arraycopy(tail, (int) (position - footerStart), into, offset, count);
-            } else {
-                if (pages.getPos() != position) {
-                    pages.seek(position);
-                }
-                count = pages.read(into, offset, (int) Math.min(most, footerStart - position));
             }
-            position += Math.max(0, count);
+            if (position < footerStart) {
+                return originalAt(position).read(into, offset, (int) Math.min(most, footerStart - position));
+            }
+            int count = (int) Math.min(most, getLength() - position);
+            System.arraycopy(tail, (int) (position - footerStart), into, offset, count);
             return count;
-        }
-
-        @Override
-        public void close() throws IOException {
-            pages.close();
         }
     }
 }

@@ -221,7 +221,7 @@ public final class CheckedFile implements FileBytes {
         }
     }
 
-    private ForeignPages foreign() {
+    ForeignPages foreign() {
         try {
             if (foreign == null) {
                 foreign = new ForeignPages(path, this::readUnchecked, footer());
@@ -313,7 +313,7 @@ public final class CheckedFile implements FileBytes {
         loaded = part;
     }
 
-    private void readUnchecked(long position, byte[] into, int offset, int count) {
+    void readUnchecked(long position, byte[] into, int offset, int count) {
         try {
             in.seek(position);
             IOUtil.readFully(in, into, offset, count);

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -68,6 +69,21 @@ final class ForeignPages {
         return chunks.values().stream()
                 .filter(chunk -> fields.contains(chunk.field()))
                 .toList();
+    }
+
+    Collection<Chunk> chunks() {
+        return chunks.values();
+    }
+
+    /** A writer gives all its pages a CRC, or none. */
+    boolean haveCrcs() throws IOException {
+        if (chunks.isEmpty()) {
+            return true;
+        }
+        Chunk first = chunks.firstEntry().getValue();
+        return BoundedThrift.readPageHeader(
+                        new HeaderBytes(first.start(), first.end()), first.end() - first.start(), new HeapBudget(path))
+                .isSetCrc();
     }
 
     void check(Chunk chunk) throws IOException {
