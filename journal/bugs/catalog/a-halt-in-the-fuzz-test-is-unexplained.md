@@ -10,3 +10,4 @@ Bug D17, which stays open. Found by a run of the tests on a machine with a load 
 So the halt need not have been the node's fault. That is a guess, and we changed nothing on it. The next halt will print its reason.
 
 On 2027-01-09 the class ran once on a quarter of one core, and passed.
+We also suspected the node's shutdown hook. Six nodes were told to stop, and then frozen for 18 s, each from another moment on. None halted.

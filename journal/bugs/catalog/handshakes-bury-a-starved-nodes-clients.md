@@ -1,0 +1,16 @@
+# Handshakes bury a starved node's clients
+
+Date: 2027-01-09. Area: catalog. Status: open. Ids: suspects/32.
+
+Found by reducing [a run in which starved voters with TLS served almost nothing](../../runs/torture-and-promise-checks.md#faults-under-overload) to one node.
+
+**How it shows.** A secured node runs for a twentieth of the time, and gets 500 new clients a second. A client that was connected waited 14 s for a cut, against 1.6 s with two new clients a second.
+After 3 s a Java client connects anew, and so joins the crowd.
+
+**Cause.** Up to 1,024 new connections may wait for each event loop, however long their handshakes take. We do not know how much of the larger run this explains.
+
+**Tried.** A window of new connections that shrank to 8 for each loop while they waited over 250 ms. The connected client then waited 2.1 and 2.8 s.
+But the benchmark, with 600 cuts a second and four fifths of them from new clients, still got no cut and no commit from a node that ran for a tenth of the time.
+The window would also turn ordinary bursts away after a pause, so it was not kept.
+
+**Test.** `harness/known-issues/suspects/32-*`.
