@@ -8,10 +8,17 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.Exits;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -285,6 +292,28 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         run("publisher --once shop.narrow");
         run("schema widen-column shop.narrow amount long").text();
         assertThat(publishedRows("narrow")).containsExactly("1 7");
+    }
+
+    @Test
+    void aClientThatWouldNoteNoDeleteCannotPublishATableThatWasMadePlain() throws Exception {
+        String table = "shop.fenced";
+        createKeyed("fenced", 1, "{name: id, type: long, key: true}", "{}");
+        run("table upsert --off", table).text();
+        Publish publish = new Publish(TableName.parse(table), "log", 1, 1, List.of(LaneRange.of(0, 0, 1)), null);
+        for (int level = 14; level <= 15; level++) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            cluster.nodes().get(0).url().resolve("/v1/commits"))
+                    .header("Fedcat-Level", "" + level)
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Commit.of("ana", publish))))
+                    .build();
+            assertThat(HttpClient.newBuilder()
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .build()
+                            .send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains(level == 14 ? "Upgrade this client" : "token");
+        }
     }
 
     @Test

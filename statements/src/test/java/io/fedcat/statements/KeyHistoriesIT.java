@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.workers.keyed.Rekeying;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of a key's changes wins, by promises 13.3, 13.7 and 13.8. */
 class KeyHistoriesIT extends KeyedTables {
@@ -229,6 +232,48 @@ class KeyHistoriesIT extends KeyedTables {
         sql("DELETE FROM @ WHERE id = 2");
         send(put(1, 1, "anew"));
         assertThat(rows()).containsExactly("1:anew");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyingKeepsARowThatFollowedItsKeysDelete(boolean wasKeyed) {
+        UpsertSpec unordered = new UpsertSpec(List.of(), null, 0);
+        create(wasKeyed ? unordered : null);
+        sql("INSERT INTO @ VALUES (2, 1, 'first')");
+        send(put(1, 5, "old"), put(2, 5, "old"));
+        if (wasKeyed) {
+            sql("UPDATE @ SET status = 'mended'");
+            Rekeying.turnOff(context(), false);
+        }
+        send(delete(1, 0).replace("0", "null"), put(1, 1, "new"), delete(2, 0).replace("0", "null"));
+        Rekeying.apply(context(), wasKeyed ? unordered : ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+        assertThat(rows()).containsExactly("1:new");
+    }
+
+    @Test
+    void keyingAppliesADeleteOfAnotherLaneAndOneWhoseRowWasUpdated() {
+        create(ORDERED);
+        send(put(1, 1, "a"), put(2, 1, "b"), put(3, 1, "c"));
+        Rekeying.turnOff(context(), false);
+        append(1, List.of(delete(1, 0).replace("0", "null")));
+        send(delete(2, 2), delete(3, 2));
+        sql("UPDATE @ SET status = 'mended' WHERE id = 2");
+        sql("DELETE FROM @ WHERE id = 3");
+        sql("INSERT INTO @ VALUES (3, 2, 'anew')");
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+        assertThat(rows()).containsExactly("3:anew");
+    }
+
+    @Test
+    void aReplayWhileTheTableIsPlainRevivesNoRow() {
+        create(ORDERED);
+        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"), delete(1, 6), delete(4, 6), put(4, 6, "new"));
+        sql("DELETE FROM @ WHERE id IN (2, 3)");
+        sql("INSERT INTO @ VALUES (3, 1, 'anew')");
+        Rekeying.turnOff(context(), false);
+        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"));
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+        assertThat(rows()).containsExactly("3:anew", "4:new");
     }
 
     @Test

@@ -83,7 +83,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.channel = end.channel();
         this.endpoints = endpoints;
         this.pause = new RejectionPause(channel.eventLoop(), this::regulate);
-        this.writes = new StreamWrites(endpoints.writes, requester, pause);
+        this.writes = new StreamWrites(endpoints.writes, requester, upgraded.clientLevel(), pause);
         this.outbox = new Outbox(endpoints.loop, this::transmit);
         this.clientLevel = upgraded.clientLevel();
         this.encoding = upgraded.newReservation();

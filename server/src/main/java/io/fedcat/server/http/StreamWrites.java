@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
@@ -23,9 +24,11 @@ final class StreamWrites {
 
     private final WriteEndpoints writes;
     private final Requester requester;
+    private final FormatLevel client;
     private final RejectionPause pause;
 
-    StreamWrites(WriteEndpoints writes, Requester requester, RejectionPause pause) {
+    StreamWrites(WriteEndpoints writes, Requester requester, FormatLevel client, RejectionPause pause) {
+        this.client = client;
         this.writes = writes;
         this.requester = requester;
         this.pause = pause;
@@ -69,7 +72,7 @@ final class StreamWrites {
     private Future<EncodedOutcome> start(byte[] submission) {
         try {
             RequestKind kind = Submission.readKind(new ByteReader(submission));
-            return writes.submit(requester, kind, submission.length, () -> Submission.decode(submission));
+            return writes.submit(requester, client, kind, submission.length, () -> Submission.decode(submission));
         } catch (CatalogException rejected) {
             return Future.failedFuture(rejected);
         }

@@ -102,7 +102,11 @@ final class WriteEndpoints {
         holdBackIfOverQuota(exchange, kind);
         Body.of(exchange.request(), kind.maxBytes(), shareFor(exchange))
                 .compose(body -> submit(
-                        exchange.requester(), kind, body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
+                        exchange.requester(),
+                        exchange.parserLevel(),
+                        kind,
+                        body.length,
+                        () -> Submission.of(id, Json.read(body, kind.type()))))
                 .onSuccess(verdict -> reply(exchange, verdict))
                 .onFailure(exchange::fail);
     }
@@ -122,7 +126,8 @@ final class WriteEndpoints {
     }
 
     /** A sender that may make no write of this kind is turned away before a large write is parsed. */
-    Future<EncodedOutcome> submit(Requester requester, RequestKind kind, int bytes, Supplier<Submission> parse) {
+    Future<EncodedOutcome> submit(
+            Requester requester, FormatLevel client, RequestKind kind, int bytes, Supplier<Submission> parse) {
         Identity sender = authFilter.senderOfWrite(requester, kind, bytes);
         parser.requireQuota(sender, kind, bytes);
         RequestMemoryLimiter.Share share =
@@ -130,7 +135,7 @@ final class WriteEndpoints {
         share.hold(bytes);
         return grants.require(requester, rights -> requireKind(rights, kind, bytes, parse))
                 .compose(allowed -> parser.parse(loop, sender, kind, bytes, parse))
-                .compose(submission -> new PendingWrite(requester, sender, submission).start())
+                .compose(submission -> new PendingWrite(requester, client, sender, submission).start())
                 .andThen(unused -> share.release());
     }
 
@@ -240,12 +245,14 @@ final class WriteEndpoints {
     /** A write from its parsing to its answer. Only the event loop touches it, except for {@link #decided}. */
     private final class PendingWrite implements Read {
         private final Requester requester;
+        private final FormatLevel client;
         private final Identity sender;
         private final Submission submission;
         private final Promise<EncodedOutcome> answer = Promise.promise();
         private final long takenAtNanos = System.nanoTime();
 
-        PendingWrite(Requester requester, Identity sender, Submission submission) {
+        PendingWrite(Requester requester, FormatLevel client, Identity sender, Submission submission) {
+            this.client = client;
             this.requester = requester;
             this.sender = sender;
             this.submission = submission;
@@ -275,6 +282,7 @@ final class WriteEndpoints {
             if (fresh instanceof Catalog whole && whole.remembers(sender, submission.id())) {
                 succeed(EncodedOutcome.ofRetry(whole, sender, submission));
             } else {
+                EarlierWriters.requireHarmless(client, submission.request(), fresh);
                 var unused = forwarder()
                         .submit(sender, requester.authorization(), submission, eventLoop)
                         .whenComplete(this::decided);

@@ -20,8 +20,11 @@ import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,15 +73,42 @@ public final class LogDeletes {
         if (delete.order().isKnown() && !delete.order().tiesWith(row.order())) {
             return Optional.of(delete.order().isAbove(row.order()));
         }
-        Origin at = delete.origin();
-        // A plain table may show the delete itself as a row.
-        return Optional.of(row.origin())
+        return followsInALane(delete.origin(), row.origin());
+    }
+
+    /** It is empty unless they share a lane. A record follows itself, since a plain table may show a delete as a row. */
+    static Optional<Boolean> followsInALane(Origin at, Origin row) {
+        return Optional.of(row)
                 .filter(origin -> origin.source().equals(at.source()) && origin.lane() == at.lane())
                 .map(origin -> origin.position() <= at.position());
     }
 
     static void forEach(Stores stores, Table table, Reach reach, BiConsumer<Key, Version> action) {
         KeyReader keys = new KeyReader(table.schema(), KeyReader.columnsOf(table.schema()));
+        read(stores, table, reach, (format, records) -> {
+            Batch deletes = format.normalized(records).filter(row -> format.op(records, row) == ChangeOp.DELETE);
+            for (int row = 0; row < deletes.size(); row++) {
+                action.accept(keys.key(deletes, row), keys.version(deletes, row));
+            }
+        });
+    }
+
+    /** For those of some published records that have one, and that the log still holds. */
+    static Map<Origin, Long> timestampsOf(Stores stores, Table table, Set<Origin> wanted) {
+        Map<Origin, Long> found = new HashMap<>();
+        if (!wanted.isEmpty()) {
+            read(
+                    stores,
+                    table,
+                    Reach.PUBLISHED,
+                    (format, records) -> IntStream.range(0, records.size())
+                            .filter(row -> wanted.contains(records.origin(row)) && format.sentAtMs(records, row) >= 0)
+                            .forEach(row -> found.put(records.origin(row), format.sentAtMs(records, row))));
+        }
+        return found;
+    }
+
+    private static void read(Stores stores, Table table, Reach reach, BiConsumer<ChangeRecords, Batch> action) {
         for (Source log : table.sources()) {
             if (log.kind() != SourceKind.LOG
                     || log.lanes().end().equals(LaneVector.zeros(log.lanes().count()))) {
@@ -88,13 +118,8 @@ public final class LogDeletes {
             ChangeRecords format = ChangeRecords.ofKeys(table, log);
             for (LaneRange range : heldOf(store, log.lanes(), reach)) {
                 ChangeRound.drain(
-                        store.batches(range, format.decoded().asking(Undecodable.PASS_OVER_MISFITS)), records -> {
-                            Batch deletes = format.normalized(records)
-                                    .filter(row -> format.op(records, row) == ChangeOp.DELETE);
-                            for (int row = 0; row < deletes.size(); row++) {
-                                action.accept(keys.key(deletes, row), keys.version(deletes, row));
-                            }
-                        });
+                        store.batches(range, format.decoded().asking(Undecodable.PASS_OVER_MISFITS)),
+                        records -> action.accept(format, records));
             }
         }
     }

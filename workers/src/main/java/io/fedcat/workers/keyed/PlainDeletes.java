@@ -46,7 +46,7 @@ public final class PlainDeletes {
      * @return why the catalog refused the notes
      */
     public static Optional<Problem> note(WorkerContext context, Table table, Source log, List<LaneRange> ranges) {
-        if (table.keyed() || filesOf(context.stores(), table).isEmpty()) {
+        if (table.keyed() || filesOf(table).isEmpty()) {
             return Optional.empty();
         }
         Graves notes = Graves.of(table.schema());
@@ -65,26 +65,32 @@ public final class PlainDeletes {
         }
     }
 
-    /** Writes the first file, for a table with the schema that it is to have. */
+    /** Writes the first file, for a table with the schema that it is to have. Under {@link Mark#TABLE} it has each lane's last position. */
     static @Nullable String begin(Stores stores, Table plain, long token, FormatLevel level) {
         Graves none = Graves.of(plain.schema());
         none.add(Mark.TABLE, new Grave(Grave.Kind.MARK, Order.NONE));
+        for (Source log : plain.sources()) {
+            for (int lane = 0;
+                    log.kind() == SourceKind.LOG && lane < log.lanes().count();
+                    lane++) {
+                Origin last = new Origin(log.name(), lane, log.lanes().end().get(lane) - 1);
+                Order place = NotedDelete.of(last, plain.edits().written(), false)
+                        .asGrave()
+                        .order();
+                none.add(Mark.TABLE, new Grave(Grave.Kind.MARK, place, lane));
+            }
+        }
         return GraveFiles.of(stores, plain).write(token, none, level);
     }
 
-    static List<DeadFile> filesOf(Stores stores, Table table) {
-        return table.edits().ofGraves().stream()
-                .filter(file -> GraveFiles.of(stores, table)
-                        .store()
-                        .orderOfGraves(file)
-                        .equals(Optional.of(NotedDelete.ORDER_BY)))
-                .toList();
+    static List<DeadFile> filesOf(Table table) {
+        return table.edits().dead().stream().filter(DeadFile::holdsNotedDeletes).toList();
     }
 
     /** Those of the published records, by key. */
     static Map<Key, List<NotedDelete>> of(Stores stores, Table table) {
         Map<Key, List<NotedDelete>> deletes = new HashMap<>();
-        for (DeadFile file : filesOf(stores, table)) {
+        for (DeadFile file : filesOf(table)) {
             GraveFiles.of(stores, table).store().readGraves(file, NotedDelete.ORDER_BY.size(), (key, grave) -> {
                 NotedDelete delete = NotedDelete.in(grave);
                 if (grave.order().isKnown() && table.sources().stream().noneMatch(log -> isUnpublished(delete, log))) {

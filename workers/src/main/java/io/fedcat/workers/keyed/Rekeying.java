@@ -74,10 +74,11 @@ public final class Rekeying {
                     ? table.edits().ofGraves()
                     : Stream.concat(
                                     requireSameOrder(GraveFiles.of(context.stores(), keyed), table).stream(),
-                                    PlainDeletes.filesOf(context.stores(), table).stream())
+                                    PlainDeletes.filesOf(table).stream())
                             .toList();
             Graves graves = Graves.of(keyed.schema());
-            DeadSet losers = Duplicates.of(context.stores(), keyed, !table.keyed(), graves);
+            DeadSet losers =
+                    Duplicates.of(context.stores(), keyed, !table.keyed(), !accepted.contains(Loss.DELETES), graves);
             if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
                 return losers.size();
             }
@@ -134,7 +135,7 @@ public final class Rekeying {
                                     ? PlainDeletes.begin(
                                             context.stores(), with(table, null), turn.token(), catalog.level())
                                     : null,
-                            notes ? List.of() : table.edits().ofGraves());
+                            notes ? PlainDeletes.filesOf(table) : table.edits().ofGraves());
             save(
                     turn,
                     List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),

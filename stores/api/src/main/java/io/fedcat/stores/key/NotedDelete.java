@@ -43,7 +43,7 @@ public record NotedDelete(long log, int lane, long position, long editsWritten, 
                 : sharesALaneWith(row) && row.position() <= position;
     }
 
-    private boolean sharesALaneWith(Origin row) {
+    public boolean sharesALaneWith(Origin row) {
         return row.source().hashCode() == log && row.lane() == lane;
     }
 }

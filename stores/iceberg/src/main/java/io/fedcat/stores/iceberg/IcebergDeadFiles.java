@@ -42,9 +42,6 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     private static final Pattern ORDER_OF_GRAVES =
             Pattern.compile("\\.o((?:\\d{1,9}-){0,3}\\d{1,9})?\\.\\d+\\.crc32c-");
 
-    /** The release of level 14 takes such a file for one of no order, which it drops. One of an unknown order would make it refuse to key the table. */
-    private static final String NOTED_AT_LEVEL_14 = ".noted.o";
-
     private interface Contents {
         void writeTo(OutputStream out) throws IOException;
     }
@@ -75,7 +72,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     public String writeGraves(long token, Graves graves, List<Integer> orderBy, FormatLevel level) {
         boolean inFirstFormat = !level.has(FormatLevel.LEVEL_14);
         String order = orderBy.equals(NotedDelete.ORDER_BY) && !level.has(FormatLevel.LEVEL_15)
-                ? NOTED_AT_LEVEL_14
+                ? DeadFile.NOTED_AT_LEVEL_14
                 : orderBy.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", ""));
         String name = write(
                 token,
@@ -103,7 +100,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public Optional<List<Integer>> orderOfGraves(DeadFile file) {
-        if (file.path().contains(NOTED_AT_LEVEL_14)) {
+        if (file.holdsNotedDeletes()) {
             return Optional.of(NotedDelete.ORDER_BY);
         }
         return ORDER_OF_GRAVES
