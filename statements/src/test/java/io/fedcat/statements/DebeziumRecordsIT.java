@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,36 @@ class DebeziumRecordsIT extends KeyedTables {
         }
     }
 
+    /** All have one order, as those of one transaction have by its time. */
+    @Test
+    void aTruncationTakesTheEarlierRowsOfItsOwnOrderFromOtherLanes() {
+        UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");
+        append(1, List.of(tied.apply(change("c", 21, "'id':1,'status':'published'"))));
+        send();
+        append(1, List.of(tied.apply(change("c", 22, "'id':2,'status':'late'"))));
+        send(tied.apply(change("t", 25, "")));
+        append(
+                1,
+                Stream.of(change("c", 23, "'id':3,'status':'later'"), change("c", 26, "'id':4,'status':'new'"))
+                        .map(tied)
+                        .toList());
+        send();
+        assertThat(rows()).containsExactly("4:new");
+        send(tied.apply(change("t", 25, "")));
+        assertThat(rows()).containsExactly("4:new");
+    }
+
+    @Test
+    void aNullForAShortArrayIsNotBelievedIfTheSourcesRowIsWide() {
+        add("marks", "list<double>");
+        setAsideBadRecords();
+        String unread = IntStream.range(0, 300).mapToObj(",'c%s':1"::formatted).collect(Collectors.joining());
+        send(change("c", 10, "'id':1,'marks':[1,2,3]" + unread), change("c", 11, "'id':2,'marks':[1,2,3],'c0':1"));
+        send(change("u", 20, "'id':1,'marks':null" + unread), change("u", 21, "'id':2,'marks':null,'c0':1"));
+        assertThat(query("SELECT len(marks) FROM @ ORDER BY id")).containsExactly("3", "null");
+        assertThat(table().edits().setAside()).isOne();
+    }
+
     @Test
     void aRecordThatArrivesAfterAHigherTruncationIsKept() {
         send(change("t", 900, ""), change("r", 10, "'id':1"), change("c", 20, "'id':2"));
@@ -233,6 +264,24 @@ class DebeziumRecordsIT extends KeyedTables {
                     change("c", 10, "'id':2,'status':'a'"),
                     change("d", 11, "'id':2,'status':'a'"),
                     change("c", 11, "'id':3,'status':'a'"));
+            assertThat(rows()).containsExactly("2:b", "3:a");
+        }
+        assertVerified();
+        send(change("d", 20, "'id':2,'status':'b'"));
+        assertThat(rows()).containsExactly("3:a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesIfAPublishFallsBetweenItsSteps(boolean hasMoved) {
+        send(envelope("c", 1, 5, "a"), envelope("c", 2, 6, "b"));
+        if (hasMoved) {
+            moveAndFold();
+        }
+        for (int replay = 0; replay < 2; replay++) {
+            send(change("d", 10, "'id':1,'status':'a'"), change("c", 10, "'id':2,'status':'a'"));
+            publisher.close();
+            send(change("d", 11, "'id':2,'status':'a'"), change("c", 11, "'id':3,'status':'a'"));
             assertThat(rows()).containsExactly("2:b", "3:a");
         }
         assertVerified();

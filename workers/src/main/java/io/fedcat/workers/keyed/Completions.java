@@ -22,25 +22,25 @@ import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.keyed.LiteralPlaceholders.Literal;
 import io.fedcat.workers.keyed.LiteralPlaceholders.Suspect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +58,6 @@ final class Completions {
     private static final String PERHAPS_LEFT_OUT =
             "expected to tell whether a long array became null or was left out; found a null, which Debezium sends for both"
                     + ADVICE;
-
-    /** PostgreSQL stores a row's longest values apart until the rest take 2 kB. An element counts half as much here as it may take there. */
-    private static final long LEAST_LONG_ROW = 1000;
-
-    /** A value that is up to so many times longer than an array may be the shorter of the two there. */
-    private static final int SLACK = 4;
 
     /**
      * @param literals those of its placeholders that may be the source's own values
@@ -97,6 +91,8 @@ final class Completions {
     private final Map<Origin, Traced> byRoot = new HashMap<>();
     private final List<Traced> whole = new ArrayList<>();
     private final List<Partial> written = new ArrayList<>();
+    private final Set<Origin> added = new HashSet<>();
+    private final LongArrays nulled = new LongArrays();
 
     Completions(ChangeRound round, KeyStates states, KeyMoves moves) {
         List<Column> columns = round.table().schema().columns();
@@ -148,6 +144,13 @@ final class Completions {
                         isRenamed));
     }
 
+    /** For a record that becomes its key's row with other values than it has. */
+    void add(Key key, Version record, List<@Nullable Object> values) {
+        added.add(record.origin());
+        partials.put(
+                record.origin(), new Partial(key, record, values, new BitSet(), List.of(), new BitSet(), null, false));
+    }
+
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */
     void delete(Key key, Version record, @Nullable Version before, boolean changesAKey) {
         Order order = record.order();
@@ -181,12 +184,13 @@ final class Completions {
                 judgeNulls(traced, traced.open, batch.row(row).values(), unknowable);
             }
         });
+        nulled.inWideRows(round).forEach(record -> unknowable.put(record, PERHAPS_LEFT_OUT));
         return unknowable;
     }
 
     /** The completed rows. It holds one batch of the rows before them at a time. */
     Optional<BatchReader> rows() {
-        Predicate<Traced> needsItsRoot = traced -> !traced.own.leftOut.isEmpty();
+        Predicate<Traced> needsItsRoot = this::isWrittenAnew;
         List<Traced> ready = whole.stream().filter(needsItsRoot).toList();
         long count =
                 ready.size() + byRoot.values().stream().filter(needsItsRoot).count();
@@ -222,7 +226,7 @@ final class Completions {
     /** The records that {@link #rows} stand for. */
     Stream<Origin> replaced() {
         return Stream.concat(whole.stream(), byRoot.values().stream())
-                .filter(traced -> !traced.own.leftOut.isEmpty())
+                .filter(this::isWrittenAnew)
                 .map(traced -> traced.own.record.origin());
     }
 
@@ -232,6 +236,10 @@ final class Completions {
             Partial partial = written.get(i);
             states.replace(partial.key, null, new Version(originOfRow.apply(i), partial.record.order()));
         }
+    }
+
+    private boolean isWrittenAnew(Traced traced) {
+        return !traced.own.leftOut.isEmpty() || added.contains(traced.own.record.origin());
     }
 
     private Row complete(Traced traced, List<@Nullable Object> root) {
@@ -304,22 +312,16 @@ final class Completions {
     private void judgeNulls(
             Traced traced, BitSet columns, List<@Nullable Object> earlier, Map<Origin, String> unknowable) {
         columns.stream()
-                .filter(column -> traced.nulls.get(column) && mayLieApart(column, earlier))
+                .filter(column -> traced.nulls.get(column) && LongArrays.lengthOf(column, earlier) > 0)
                 .forEach(column -> traced.chain.stream()
                         .filter(partial -> partial.nulls.get(column) && !cameWhole(partial, column))
-                        .forEach(partial -> unknowable.put(partial.record.origin(), PERHAPS_LEFT_OUT)));
-    }
-
-    static boolean mayLieApart(int column, List<@Nullable Object> row) {
-        long[] lengths = IntStream.range(0, row.size())
-                .mapToLong(place -> RowLength.of(row.subList(place, place + 1)))
-                .toArray();
-        return lengths[column] > 0
-                && !(row.get(column) instanceof String json && !json.startsWith("["))
-                && LongStream.of(lengths)
-                                .filter(length -> length <= SLACK * lengths[column])
-                                .sum()
-                        >= LEAST_LONG_ROW;
+                        .forEach(partial -> {
+                            if (LongArrays.mayLieApart(column, earlier)) {
+                                unknowable.put(partial.record.origin(), PERHAPS_LEFT_OUT);
+                            } else {
+                                nulled.add(partial.record.origin(), LongArrays.lengthOf(column, earlier));
+                            }
+                        }));
     }
 
     private static BitSet openIn(Partial partial) {

@@ -8,9 +8,7 @@ import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
@@ -38,13 +36,11 @@ final class DoubledKeys {
     private final KeyStates states;
     private final Fingerprints values;
     private final KeyMoves moves;
-
-    /** The row that each key's last insert has displaced in this round. */
-    private final Map<Key, Version> displaced = new HashMap<>();
-
+    private final DisplacedRows displaced;
     private final List<Origin> inDoubt = new ArrayList<>();
 
-    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves) {
+    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves, DisplacedRows displaced) {
+        this.displaced = displaced;
         this.states = states;
         this.values = values;
         this.moves = moves;
@@ -69,7 +65,7 @@ final class DoubledKeys {
                 states.mark(displacedOf(key, transaction, ALSO_THE_SOURCES), order);
             }
         }
-        displaced.put(key, row);
+        displaced.add(key, transaction, row);
     }
 
     /** An earlier release marked no statement's keys, so one of its rows without an order counts as inserted. */
@@ -100,7 +96,9 @@ final class DoubledKeys {
         }
         values.want(key);
         Verdict verdict = judge(key, delete, transaction, row);
-        Version earlier = displaced.remove(key);
+        boolean isRestored = verdict.left == Left.THE_EARLIER
+                && displaced.restore(key, transaction, row, delete.origin(), wasDisplaced(key, transaction));
+        displaced.forget(key, transaction);
         if (verdict.isInDoubt) {
             inDoubt.add(delete.origin());
         }
@@ -111,8 +109,7 @@ final class DoubledKeys {
             countUp(furtherDeletes);
         }
         states.mark(Mark.UNDOUBLED.of(key), delete.order());
-        if (verdict.left == Left.THE_EARLIER && earlier != null) {
-            states.revive(key, row, earlier);
+        if (isRestored) {
             // A replay of the insert must not displace it again.
             states.bury(key, new Grave(Grave.Kind.CLOSED, delete.order()));
         }
@@ -126,8 +123,7 @@ final class DoubledKeys {
 
     private Verdict judge(Key key, Version delete, Order transaction, Version row) {
         Fingerprints.Deleted named = values.ofDelete(delete.origin());
-        LongPredicate wasDisplaced =
-                some -> orderOf(displacedOf(key, transaction, some)).isKnown();
+        LongPredicate wasDisplaced = wasDisplaced(key, transaction);
         boolean namesTheEarlier = wasDisplaced.test(named.values());
         boolean mayBeOnlyTheTables = wasDisplaced.test(PERHAPS_ONLY_THE_TABLES);
         boolean wasEdited = mayBeOnlyTheTables || wasDisplaced.test(OF_A_STATEMENT);
@@ -167,6 +163,10 @@ final class DoubledKeys {
             states.mark(Mark.DEFERRABLE.of(Mark.TABLE), delete.order());
         }
         return new Verdict(Left.THE_LATER, !namesTheEarlier && !wasEdited && !seemsDeferred);
+    }
+
+    private LongPredicate wasDisplaced(Key key, Order transaction) {
+        return some -> orderOf(displacedOf(key, transaction, some)).isKnown();
     }
 
     private boolean isDoubled(Key key, Order transaction) {

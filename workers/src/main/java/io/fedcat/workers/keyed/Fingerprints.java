@@ -43,6 +43,8 @@ final class Fingerprints {
             boolean hasHeaders,
             boolean changesAKey) {}
 
+    record Dead(Key key, Order order, long fingerprint, List<@Nullable Object> values) {}
+
     /** That of a row which could not be read. */
     static final long UNKNOWN = 0;
 
@@ -57,6 +59,8 @@ final class Fingerprints {
     /** For each of those, the columns that its schema gives no default. */
     private final Map<Origin, BitSet> withoutDefaults = new HashMap<>();
 
+    private final Set<Origin> wantedDead = new HashSet<>();
+    private final Map<Origin, Dead> dead = new HashMap<>();
     private int known;
 
     Fingerprints(ChangeRound round, KeyIndex index) {
@@ -79,19 +83,32 @@ final class Fingerprints {
         return ofRow(one) != UNKNOWN && ofRow(one) == ofRow(other);
     }
 
+    /** It is null until the next {@link #read}, and if no store has that row any more. */
+    @Nullable
+    Dead ofDead(Origin row) {
+        wantedDead.add(row);
+        return dead.get(row);
+    }
+
+    /** For a record by which a dead row is added again. */
+    void standFor(Origin record, Dead row) {
+        rows.put(record, row.fingerprint);
+    }
+
     Deleted ofDelete(Origin delete) {
         return deletes.getOrDefault(delete, UNREAD);
     }
 
     /** Returns whether more keys have been wanted since the last time. */
     boolean read() {
-        if (wanted.size() == known) {
+        if (wanted.size() + wantedDead.size() == known) {
             return false;
         }
-        known = wanted.size();
+        known = wanted.size() + wantedDead.size();
         RowImages images = new RowImages(round.table(), round.log());
         readNewRows(images);
         readPublishedRows(images);
+        readDeadRows(images);
         round.readThose(
                 deletes.keySet(),
                 images.decoded(),
@@ -166,6 +183,23 @@ final class Fingerprints {
                 .forThose(
                         published.build(),
                         batch -> IntStream.range(0, batch.size()).forEach(row -> note(images, batch, row)));
+    }
+
+    private void readDeadRows(RowImages images) {
+        DeadSet.Builder origins = new DeadSet.Builder();
+        wantedDead.forEach(origins::add);
+        KeyReader keys =
+                new KeyReader(round.table().schema(), round.table().schema().columns());
+        ChangeRound.drain(
+                new LiveRows(round.stores(), TableScan.of(round.table())).evenIfDead(origins.build()),
+                batch -> IntStream.range(0, batch.size())
+                        .forEach(row -> dead.put(
+                                batch.origin(row),
+                                new Dead(
+                                        keys.key(batch, row),
+                                        keys.order(batch, row),
+                                        of(images, place -> batch.column(place).get(row)),
+                                        batch.row(row).values()))));
     }
 
     private void note(RowImages images, Batch batch, int row) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -83,14 +84,23 @@ final class KeyStates {
 
     void killAll(Predicate<Version> dies) {
         DeadSet.Builder dying = new DeadSet.Builder();
-        BiConsumer<Key, Version> judge = (key, row) -> {
-            if (!row.isDeleted() && dies.test(row)) {
+        forEachRow(row -> {
+            if (dies.test(row)) {
                 dying.add(row.origin());
             }
-        };
-        index.forEachRow(judge);
-        rows.forEach(judge);
+        });
         truncated = truncated.plus(dying.build());
+    }
+
+    /** Some of them may be dead. */
+    void forEachRow(Consumer<Version> action) {
+        BiConsumer<Key, Version> unlessDeleted = (key, row) -> {
+            if (!row.isDeleted()) {
+                action.accept(row);
+            }
+        };
+        index.forEachRow(unlessDeleted);
+        rows.forEach(unlessDeleted);
     }
 
     @Nullable

@@ -93,6 +93,15 @@ record LiveRows(Stores stores, TableScan scan) {
                 });
     }
 
+    /** Likewise, with the dead ones that the stores still hold. */
+    BatchReader evenIfDead(DeadSet origins) {
+        return BatchReader.concat(newestFirst(origins), split -> scan.withDeadOrigins(stores, split))
+                .map(batch -> {
+                    Activity.ofThisThread().step();
+                    return batch.filter(row -> origins.contains(batch.origin(row)));
+                });
+    }
+
     /** An action for batches that have the key and the order. */
     Consumer<Batch> eachKey(BiConsumer<Key, Version> action) {
         return batch -> {

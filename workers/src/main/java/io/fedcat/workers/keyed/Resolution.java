@@ -59,6 +59,7 @@ public final class Resolution {
     private final PassedRecords passed;
     private final Fingerprints values;
     private final Truncations truncations;
+    private final DisplacedRows displaced;
     private final DoubledKeys doubled;
     private final Completions completions;
     private final Repeats repeats;
@@ -89,9 +90,10 @@ public final class Resolution {
         this.arrivals = new Arrivals(schema, round.log().name());
         this.passed = new PassedRecords(round, states, unreadBelow);
         this.values = values;
-        this.truncations = new Truncations(round.log(), states);
-        this.doubled = new DoubledKeys(states, values, moves);
+        this.truncations = new Truncations(round, states);
         this.completions = new Completions(round, states, moves);
+        this.displaced = new DisplacedRows(round.log().name(), states, values, completions);
+        this.doubled = new DoubledKeys(states, values, moves, displaced);
         this.repeats = new Repeats(round, index, states);
     }
 
@@ -121,6 +123,7 @@ public final class Resolution {
             Map<Origin, String> unknowable = resolution.completions.trace();
             unknowable.forEach(resolution::refuse);
             if (unknowable.isEmpty()) {
+                resolution.displaced.finish();
                 resolution.passed.finish();
                 resolution.setAside();
                 return resolution;
@@ -222,7 +225,7 @@ public final class Resolution {
         ChangeOp op = format.op(decoded, row);
         Version record = keys.version(batch, row);
         if (op == ChangeOp.TRUNCATE) {
-            truncations.apply(record);
+            truncations.apply(record, format.placeInSource(decoded, row));
         }
         Key key = op == ChangeOp.DELETE
                 ? deletedKey(named, format.literalKey(decoded, row, keys), record.origin())
@@ -241,10 +244,15 @@ public final class Resolution {
                 record.origin().lane());
         Version live = states.row(key);
         long sentAtMs = format.sentAtMs(decoded, row);
-        Precedence.Verdict verdict = passed.wasOvertaken(key, record.origin(), sentAtMs, live)
-                        && goByArrival(change, Order.NONE, live)
-                ? Precedence.Verdict.OUTDATED
-                : judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs);
+        Precedence.Verdict verdict;
+        if (truncations.outdate(change, () -> format.placeInSource(decoded, row))) {
+            verdict = truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
+        } else if (passed.wasOvertaken(key, record.origin(), sentAtMs, live) && goByArrival(change, Order.NONE, live)) {
+            verdict = Precedence.Verdict.OUTDATED;
+        } else {
+            verdict =
+                    judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs);
+        }
         switch (verdict) {
             case OUTDATED -> outdated++;
             case IN_DOUBT -> {
@@ -295,9 +303,6 @@ public final class Resolution {
 
     private Precedence.Verdict judge(Key key, Precedence.Change change, @Nullable Version live, long sentAtMs) {
         Version later = arrivals.overtaking(key, change.lane(), sentAtMs);
-        if (truncations.outdate(change)) {
-            return truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
-        }
         if (later != null && goByArrival(change, later.order(), live)) {
             return Precedence.Verdict.OUTDATED;
         }

@@ -58,7 +58,7 @@ final class SplitKeyChanges {
                 List<@Nullable Object> values = rows.row(row).values();
                 Version delete = requireNonNull(deletes.get(rows.origin(row)));
                 int[] columns = IntStream.of(arrayPlaces)
-                        .filter(column -> Completions.mayLieApart(column, values))
+                        .filter(column -> LongArrays.mayLieApart(column, values))
                         .toArray();
                 if (columns.length > 0) {
                     withLongArrays.put(delete.origin(), Map.entry(delete, columns));

@@ -1,16 +1,30 @@
 package io.fedcat.workers.keyed;
 
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Debezium sends a truncation to one lane. It kills the rows below its order, and outdates the records below it that other lanes still bring. */
 final class Truncations {
+    private final ChangeRound round;
     private final Source log;
     private final KeyStates states;
     private final LaneValues<Order> placesOfSnapshots;
@@ -19,15 +33,20 @@ final class Truncations {
     /** That of the last truncation, if it is new in this round, or -1. */
     private int newInLane = -1;
 
-    Truncations(Source log, KeyStates states) {
-        this.log = log;
+    Truncations(ChangeRound round, KeyStates states) {
+        this.round = round;
+        this.log = round.log();
         this.states = states;
         this.placesOfSnapshots = new LaneValues<>(log.name());
         this.last = states.markOf(Mark.TRUNCATED.of(Mark.TABLE)).orElse(Order.NONE);
     }
 
-    boolean outdate(Precedence.Change change) {
+    /** @param placeInSource decides a tie, as between the changes of one transaction in the order of its time */
+    boolean outdate(Precedence.Change change, LongSupplier placeInSource) {
         Order place = change.order().isKnown() ? change.order() : change.after();
+        if (change.order().isKnown() && change.order().tiesWith(last)) {
+            return placeInSource.getAsLong() >= 0 && placeInSource.getAsLong() < states.numberOf(placeOf(last));
+        }
         return place.isKnown() && last.isAbove(place);
     }
 
@@ -41,7 +60,7 @@ final class Truncations {
         placesOfSnapshots.put(record, place);
     }
 
-    void apply(Version truncation) {
+    void apply(Version truncation, long placeInSource) {
         Order order = truncation.order();
         Origin at = truncation.origin();
         if (!order.isKnown()) {
@@ -49,8 +68,10 @@ final class Truncations {
             states.killAll(row -> true);
         } else if (!last.isAbove(order)) {
             boolean isNew = order.isAbove(last);
+            Map<Origin, Boolean> isEarlier =
+                    (placeInSource < 0 || round.format().isByLsn()) ? Map.of() : compareTies(order, placeInSource);
             states.killAll(row -> row.order().tiesWith(order)
-                    ? precedes(row.origin(), at, isNew)
+                    ? isEarlier.getOrDefault(row.origin(), precedes(row.origin(), at, isNew))
                     : isNew
                             && order.isAbove(row.order())
                             && (row.order().isKnown() || !placesOfSnapshots.isAbove(row.origin(), order)));
@@ -60,7 +81,48 @@ final class Truncations {
         }
     }
 
-    /** Of a row that ties with it. One in another lane may have come after it, and stays. */
+    /** Marks a truncation's place, and reads those of the rows of its order, as far as the log has their records. */
+    private Map<Origin, Boolean> compareTies(Order order, long place) {
+        states.markWithNumber(placeOf(order), Math.max(place, states.numberOf(placeOf(order))));
+        Map<Integer, LongSummaryStatistics> tied = new HashMap<>();
+        states.forEachRow(row -> {
+            if (row.order().tiesWith(order) && row.origin().source().equals(log.name())) {
+                tied.computeIfAbsent(row.origin().lane(), lane -> new LongSummaryStatistics())
+                        .accept(row.origin().position());
+            }
+        });
+        Map<Origin, Boolean> isEarlier = new HashMap<>();
+        ChangeRecords format = ChangeRecords.ofKeys(round.table(), log);
+        LogStore store = round.stores().log(round.table(), log);
+        LaneVector floor = store.floor(log.lanes().count());
+        List<LaneRange> held = tied.entrySet().stream()
+                .filter(lane -> lane.getValue().getMax() >= floor.get(lane.getKey()))
+                .map(lane -> LaneRange.of(
+                        lane.getKey(),
+                        Math.max(floor.get(lane.getKey()), lane.getValue().getMin()),
+                        lane.getValue().getMax() + 1))
+                .toList();
+        Projection columns = format.decoded().asking((lane, position, why, raw) -> true);
+        try {
+            ChangeRound.drain(BatchReader.concat(held, range -> store.batches(range, columns)), records -> {
+                for (int row = 0; row < records.size(); row++) {
+                    long own = format.placeInSource(records, row);
+                    if (own >= 0 && own != place) {
+                        isEarlier.put(records.origin(row), own < place);
+                    }
+                }
+            });
+        } catch (MissingDataException trimmedMeanwhile) {
+            // The other rows go by their lanes.
+        }
+        return isEarlier;
+    }
+
+    private static Key placeOf(Order truncation) {
+        return Mark.TRUNCATED_AT.of(Mark.TABLE, truncation);
+    }
+
+    /** Of a row that ties with it, and has no known place. One in another lane may have come after it, and stays. */
     private boolean precedes(Origin row, Origin truncation, boolean isNew) {
         return row.source().equals(log.name())
                 ? row.lane() == truncation.lane()

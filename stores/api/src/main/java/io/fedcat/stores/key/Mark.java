@@ -39,7 +39,11 @@ public enum Mark {
     /** By such a lane, the timestamp of the key's last record that passed them. */
     PASSED_AT(18),
     /** The upper digits of a number that another mark holds. */
-    UPPER_DIGITS(19);
+    UPPER_DIGITS(19),
+    /** By its order, a truncation's place in PostgreSQL's log, under the key {@link #TABLE}. */
+    TRUNCATED_AT(20),
+    /** The origin of the row that a transaction's last insert displaced. */
+    DISPLACED_FROM(21);
 
     public static final Key TABLE = new Key(0, 0);
 

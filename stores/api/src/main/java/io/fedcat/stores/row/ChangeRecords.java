@@ -43,6 +43,8 @@ public final class ChangeRecords {
     /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
     private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
 
+    private static final Pattern OWN_PLACE = Pattern.compile("\"(\\d{1,18})\"]");
+
     /** Stands for the op of a tombstone. */
     private static final Object TOMBSTONE = new Object();
 
@@ -181,6 +183,15 @@ public final class ChangeRecords {
         return sequence.lookingAt()
                 ? Order.of(Long.parseLong(Objects.requireNonNullElse(sequence.group(1), "0")))
                 : Order.NONE;
+    }
+
+    /** The record's own place in PostgreSQL's log, whatever the table's order, or -1. */
+    public long placeInSource(Batch records, int row) {
+        Matcher sequence = OWN_PLACE.matcher(
+                sequencePlace == NOWHERE
+                        ? ""
+                        : String.valueOf(records.column(sequencePlace).get(row)));
+        return sequence.find() ? Long.parseLong(sequence.group(1)) : -1;
     }
 
     /** The columns for which Debezium sent a placeholder. They are null in the batch. */

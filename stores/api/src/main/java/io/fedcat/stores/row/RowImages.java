@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the source's row before and after a change from Debezium's envelopes, as they were sent. A resolver needs that of few records. */
@@ -134,6 +135,18 @@ public final class RowImages {
     /** Without a schema in the record, any value of a {@code before} that has only the key could be its column's default. */
     public boolean showsDefaults(Batch images, int row) {
         return !images.column(SCHEMA).isNull(row);
+    }
+
+    /** The lengths of a row's values, for a batch whose first column has the row as JSON. A number counts as an array's element does. */
+    public static LongStream lengthsIn(Batch rows, int row) {
+        return tree(rows, row, 0).valueStream().mapToLong(RowImages::lengthOf);
+    }
+
+    private static long lengthOf(JsonNode value) {
+        if (value.isContainerNode()) {
+            return value.valueStream().mapToLong(RowImages::lengthOf).sum();
+        }
+        return value.isNull() ? 0 : value.isTextual() ? value.asText().length() : RowLength.PER_INNER_VALUE;
     }
 
     private static boolean isFiller(JsonNode value) {
