@@ -19,7 +19,7 @@ PostgreSQL publishes the deletes of a table with a deferrable key only under a f
 | the earlier row's values | the later row | only if both rows are equal or it may be a bare key, and nothing suggests a deferrable key |
 | only a key, or what Debezium fills in | nothing | no |
 | other values, as after a statement or `ADD COLUMN` | the later row | only if neither a statement nor a deferrable key explains it |
-| the later row's values, and the key seems deferrable | the earlier row; the later if that was a statement's, or died in an earlier round | yes |
+| the later row's values, and the key seems deferrable | the earlier row; the later if that was a statement's, or [no store has it any more](../bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | yes |
 | the later row's values otherwise | nothing | yes, unless the earlier row may be a statement's own |
 
 A key seems deferrable if the insert or the delete is half of a change of key, or if the source has had two rows of a key before.

@@ -1,8 +1,8 @@
 # A deferrable key's row was lost to the rule for defaults
 
-Date: 2027-01-09. Area: workers. Status: fixed.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: clients/01.
 
-Found by reading [the fix of keyed/63](a-column-default-kept-a-deleted-row.md).
+Found by reading [the fix of keyed/63](a-column-default-kept-a-deleted-row.md), and by an independent test of the connectors on the real Debezium.
 
 **How it showed.** One transaction inserted a key of which the table had a row, and deleted that key. The delete had no JSON schema, and values that were neither row's.
 

@@ -14,3 +14,4 @@ Holding all lanes back was keyed/64. Reading the other lanes again fails once th
 **Test.** `ChangeStreamsLongIT.aMendedRecordReplacesOnlyOlderOnesOfOtherLanes`.
 
 **Cost.** Those marks take heap as remembered deletes do, and are bounded likewise: only the last `remember_deletes` marks are kept. Without a bound, one damaged record would fill the heap and stop the table.
+Once marks have been forgotten, a record up to the damage whose key has none is set aside: `aMendedRecordIsSetAsideIfMoreHavePassedItThanAreRemembered`.

@@ -264,6 +264,19 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
         assertThat(publishedRows("mended")).containsExactly("1 sound", "2 newer", "4 sound");
     }
 
+    @Test
+    void aMendedRecordIsSetAsideIfMoreHavePassedItThanAreRemembered() throws IOException {
+        createKeyed("passed", 2, "{name: id, type: long, key: true}, {name: status, type: string}", "{}");
+        run("table upsert --remember-deletes 4 shop.passed").text();
+        try (Producer<String, String> producer = producer()) {
+            send(producer, "passed", 1, "1", "{\"id\": 1, \"status\": \"sound\"}");
+            Stream.of("1", "2", "3").forEach(id -> send(producer, "passed", 0, id, rowWithId(id)));
+        }
+        assertThat(publishedWhileDamaged("passed")).hasSize(3);
+        assertThat(publishedRows("passed")).containsExactly("1 null", "2 null", "3 null");
+        assertThat(table("shop.passed").edits().setAside()).isOne();
+    }
+
     /** Damages the batches of partition 1 that have the word "sound", and mends them afterwards. */
     private static Map<String, String> publishedWhileDamaged(String name) throws IOException {
         try (Stream<Path> files = Files.walk(dir, 3);

@@ -104,6 +104,12 @@ class KeyHistoriesIT extends KeyedTables {
                     .flatMap(this::take);
         }
 
+        boolean doubts(Step step) {
+            return step == Step.PUT_WITHOUT_ORDER
+                    ? remembered >= 0
+                    : (step.name().startsWith("PUT") && step.order == remembered && !isNewAtThatOrder);
+        }
+
         private void takePut(int at, String value) {
             boolean passesItsRow = status == null || at > order || (at == order && !isOfAStatement);
             if (passesItsRow
@@ -192,6 +198,30 @@ class KeyHistoriesIT extends KeyedTables {
                     .toArray(String[]::new));
             assertAsPromised(histories);
         }
+        assertVerified();
+    }
+
+    /** Left out are statements on the plain table, and its records that a keyed one would set aside, which are a known issue. */
+    @Test
+    void aTableThatWasPlainForSomeRecordsEndsAsIfItHadStayedKeyed() {
+        create(ORDERED);
+        List<History> histories = IntStream.range(0, (int) Math.pow(Step.values().length, LENGTH))
+                .mapToObj(History::new)
+                .filter(history ->
+                        history.steps.stream().noneMatch(step -> step.name().startsWith("SQL")))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (int number = 0; number < LENGTH; number++) {
+            int now = number;
+            histories.removeIf(history -> history.doubts(history.steps.get(now)));
+            send(histories.stream().flatMap(history -> history.take(now)).toArray(String[]::new));
+            if (number == 0) {
+                Rekeying.turnOff(context(), false);
+            }
+        }
+        moveAndFold();
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+        assertThat(histories).hasSizeGreaterThan(500);
+        assertAsPromised(histories);
         assertVerified();
     }
 

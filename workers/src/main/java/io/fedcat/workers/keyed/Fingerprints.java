@@ -7,6 +7,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyReader;
+import io.fedcat.stores.key.Order;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.Origin;

@@ -1,9 +1,11 @@
 package io.fedcat.workers.keyed;
 
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -19,6 +21,7 @@ final class PassedRecords {
     /** Tells the log from one that was attached earlier, whose positions mean nothing now. */
     private final Key log;
 
+    private final LaneVector published;
     private final KeyStates states;
     private final Map<Integer, Long> unreadBelow;
     private final Map<Integer, Long> passedBelow = new HashMap<>();
@@ -31,6 +34,7 @@ final class PassedRecords {
                 .fields()
                 .get(0);
         this.log = new Key(0, ofKey.choice().since());
+        this.published = round.log().lanes().end();
         this.states = states;
         this.unreadBelow = unreadBelow;
     }
@@ -39,9 +43,12 @@ final class PassedRecords {
     void won(Key key, Version record, long timestampMs) {
         if (timestampMs >= 0 && !record.order().isKnown()) {
             for (int lane : unreadBelow.keySet()) {
+                if (!hasPassed && states.numberOf(unreadIn(lane)) <= published.get(lane)) {
+                    states.mark(firstIn(lane), Order.NONE);
+                }
                 states.markWithNumber(Mark.PASSED_AT.of(key, Order.of(lane)), timestampMs);
-                hasPassed = true;
             }
+            hasPassed = true;
         }
     }
 
@@ -52,16 +59,24 @@ final class PassedRecords {
         }
     }
 
-    /** Whether a later record of its key has passed this one. */
-    boolean wasOvertaken(Key key, Origin record, long timestampMs, @Nullable Version live) {
-        boolean followsItsRow = live != null
-                && live.origin().source().equals(record.source())
-                && live.origin().lane() == record.lane();
-        return timestampMs >= 0
-                && !followsItsRow
-                && record.position()
-                        < passedBelow.computeIfAbsent(record.lane(), lane -> states.numberOf(unreadIn(lane)))
-                && timestampMs <= states.numberOf(Mark.PASSED_AT.of(key, Order.of(record.lane())));
+    /** It is outdated if a later record of its key has passed it, and in doubt if that may have been forgotten. Otherwise this is null. */
+    Precedence.@Nullable Verdict judge(Key key, Origin record, long timestampMs, @Nullable Version live) {
+        if (timestampMs < 0
+                || record.position()
+                        >= passedBelow.computeIfAbsent(record.lane(), lane -> states.numberOf(unreadIn(lane)))
+                || (live != null
+                        && LogDeletes.followsInALane(record, live.origin()).isPresent())) {
+            return null;
+        }
+        long passedAt = states.numberOf(Mark.PASSED_AT.of(key, Order.of(record.lane())));
+        if (passedAt < 0 && states.markOf(firstIn(record.lane())).isEmpty()) {
+            return Precedence.Verdict.IN_DOUBT;
+        }
+        return timestampMs <= passedAt ? Precedence.Verdict.OUTDATED : null;
+    }
+
+    private Key firstIn(int lane) {
+        return Mark.FIRST_PASSED.of(log, Order.of(lane));
     }
 
     private Key unreadIn(int lane) {

@@ -43,6 +43,8 @@ public final class Resolution {
             "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
     private static final String PERHAPS_THE_OTHER_ROW =
             "expected to tell what a delete leaves of a key that its transaction inserted while the table had a row; found that the source may have had that row too, under a deferrable key, or not. Compare the key with the source's";
+    private static final String PERHAPS_OVERTAKEN =
+            "expected to tell whether a later record of its key was published while its lane was damaged; found that more were than the table remembers. If it is its key's latest, send it again";
     private static final String NAMES_NO_KEY =
             "expected the key of a tombstone to have a field for the key column, or to be a row's key as text; found neither";
 
@@ -244,14 +246,15 @@ public final class Resolution {
                 record.origin().lane());
         Version live = states.row(key);
         long sentAtMs = format.sentAtMs(decoded, row);
-        Precedence.Verdict verdict;
+        Precedence.Verdict verdict = passed.judge(key, record.origin(), sentAtMs, live);
         if (truncations.outdate(change, () -> format.placeInSource(decoded, row))) {
             verdict = truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
-        } else if (passed.wasOvertaken(key, record.origin(), sentAtMs, live) && goByArrival(change, Order.NONE, live)) {
-            verdict = Precedence.Verdict.OUTDATED;
-        } else {
+        } else if (verdict == null || !goByArrival(change, Order.NONE, live)) {
             verdict =
                     judge(key, change, op == ChangeOp.READ ? withItsAuthor(live, change, batch, row) : live, sentAtMs);
+        } else if (verdict == Precedence.Verdict.IN_DOUBT) {
+            inDoubt.put(record.origin(), PERHAPS_OVERTAKEN);
+            return false;
         }
         switch (verdict) {
             case OUTDATED -> outdated++;

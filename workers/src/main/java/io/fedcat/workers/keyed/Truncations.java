@@ -68,8 +68,7 @@ final class Truncations {
             states.killAll(row -> true);
         } else if (!last.isAbove(order)) {
             boolean isNew = order.isAbove(last);
-            Map<Origin, Boolean> isEarlier =
-                    (placeInSource < 0 || round.format().isByLsn()) ? Map.of() : compareTies(order, placeInSource);
+            Map<Origin, Boolean> isEarlier = placeInSource < 0 ? Map.of() : compareTies(order, placeInSource);
             states.killAll(row -> row.order().tiesWith(order)
                     ? isEarlier.getOrDefault(row.origin(), precedes(row.origin(), at, isNew))
                     : isNew

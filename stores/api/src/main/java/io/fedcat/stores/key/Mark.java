@@ -43,7 +43,9 @@ public enum Mark {
     /** By its order, a truncation's place in PostgreSQL's log, under the key {@link #TABLE}. */
     TRUNCATED_AT(20),
     /** The origin of the row that a transaction's last insert displaced. */
-    DISPLACED_FROM(21);
+    DISPLACED_FROM(21),
+    /** By a stopped lane, it precedes its marks {@link #PASSED_AT}. While it is remembered, so are they. */
+    FIRST_PASSED(22);
 
     public static final Key TABLE = new Key(0, 0);
 
