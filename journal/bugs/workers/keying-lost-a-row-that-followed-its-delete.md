@@ -10,6 +10,6 @@ Found by an independent test of the catalog's latest fixes.
 
 **Fix.** `UnappliedDeletes` compares them with all rows of such a key. A lower row stays if it is known to have arrived after the delete. Otherwise a loaded row would outlive its key's tombstone.
 
-**Test.** `KeyHistoriesIT.keyingKeepsARowThatFollowedItsKeysDelete`.
+**Test.** `KeyHistoriesIT.keyingKeepsARowThatFollowedItsKeysDelete`. `aTableThatWasPlainForSomeRecordsEndsAsIfItHadStayedKeyed` compares short histories with the model. It found one more dropped row: one without an order, after an outdated delete.
 
 **Cost.** The keys are read twice, and the rows of those keys lie in the heap.

@@ -80,6 +80,7 @@ final class UnappliedDeletes {
             if (same.isPresent()
                     || (row != null
                             && (outOfTurn.get(key) != null
+                                    || (delete.order().isKnown() && !row.order().isKnown())
                                     || LogDeletes.followsInALane(at, row.origin())
                                             .isEmpty()))) {
                 openOf(key).removeIf(other -> other.noted != null && other.noted.isAt(at));
@@ -169,7 +170,11 @@ final class UnappliedDeletes {
                 && row.origin().author() == Author.STATEMENT;
     }
 
+    /** A later row without an order may be new, so it stays. */
     private boolean takes(Delete delete, Version row) {
+        if (!row.order().isKnown()) {
+            return arrivedAfter(delete, row.origin()).orElse(delete.order.isKnown());
+        }
         return (delete.order.isKnown() && !delete.order.tiesWith(row.order()))
                 ? delete.order.isAbove(row.order())
                 : isItsCopy(delete, row) || arrivedAfter(delete, row.origin()).orElse(delete.order.isKnown());
