@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.stores.EachLane;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.event.Listener;
@@ -39,14 +41,25 @@ class HungWorkerIT extends OnOneTable {
         mover.round();
         assertThat(steps.refusals()).containsExactly("claim_ended");
 
-        steps.once(
-                Step.COPIED,
-                event -> new CompletableFuture<Void>()
-                        .completeOnTimeout(null, slowCall.toMillis(), TimeUnit.MILLISECONDS)
-                        .join());
+        steps.once(Step.COPIED, event -> idle(slowCall));
         mover.round();
         assertThat(shipments.positionsIn(LOG)).isZero();
         shipments.assertExact();
+    }
+
+    @Test
+    void aMoverKeepsItsClaimWhileASlowStoreAnswersOneOfItsLanes() {
+        shipments.ingest(LOG, 100);
+        Steps steps = new Steps();
+        Mover mover =
+                new Mover(shipments.context("slow", steps).withClaimTtl(Duration.ofSeconds(3)), route(LOG, FILES));
+
+        // The last lane is the calling thread's, which then only waits.
+        steps.once(Step.COPIED, event -> EachLane.map(List.of(13, 0), HungWorkerIT::getAnAnswerEachSecond));
+        mover.round();
+
+        assertThat(steps.refusals()).isEmpty();
+        assertThat(shipments.positionsIn(LOG)).isZero();
     }
 
     @Test
@@ -80,6 +93,20 @@ class HungWorkerIT extends OnOneTable {
                     .extracting(Claim::ttlMs)
                     .containsOnly(WorkerContext.DEFAULT_CLAIM_TTL.toMillis() / 2);
         }
+    }
+
+    private static int getAnAnswerEachSecond(int answers) {
+        for (int i = 0; i < answers; i++) {
+            idle(Duration.ofSeconds(1));
+            StoreAnswers.noteOne();
+        }
+        return answers;
+    }
+
+    private static void idle(Duration time) {
+        new CompletableFuture<Void>()
+                .completeOnTimeout(null, time.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Another thread does the asking, or this one would seem busy. */

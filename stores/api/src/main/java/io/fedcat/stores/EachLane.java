@@ -28,9 +28,11 @@ public final class EachLane {
      */
     public static <L, T> List<T> map(Collection<L> lanes, Function<L, T> work, Runnable onProgress) {
         List<CompletableFuture<T>> results = new ArrayList<>();
+        StoreAnswers answers = StoreAnswers.ofThisThread();
         for (L lane : lanes) {
             boolean isLast = results.size() == lanes.size() - 1;
-            results.add(CompletableFuture.supplyAsync(() -> work.apply(lane), isLast ? Runnable::run : THREADS));
+            results.add(CompletableFuture.supplyAsync(
+                    () -> answers.counting(() -> work.apply(lane)), isLast ? Runnable::run : THREADS));
             onProgress.run();
         }
         for (CompletableFuture<T> result : results) {

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
+import io.fedcat.workers.turn.TableClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +32,30 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
         // A catalog that went back would otherwise blame a trimmed log, and the way out of that error loses rows.
         List<Source> files = ConfirmedRows.ownFileStores(table);
         boolean passed = passesEach(
-                        context, table.sources(), source -> context.stores().makeRoomToCollect(table, source))
+                        context,
+                        table,
+                        table.sources(),
+                        source -> context.stores().makeRoomToCollect(table, source))
                 && passesEach(
-                        context, table.sources(), source -> context.stores().takeOverIfRestored(table, source))
-                && passesEach(context, files, source -> {
+                        context,
+                        table,
+                        table.sources(),
+                        source -> context.stores().takeOverIfRestored(table, source))
+                && passesEach(context, table, files, source -> {
                     ConfirmedRows.requireShown(context, table, source, lastToken);
                     rowsInFiles.put(
                             source.name(), context.stores().files(table, source).count(source.files()));
                 })
                 && passesEach(
-                        context, table.sources(), source -> ConfirmedRows.requireRevisionsShown(context, table, source))
+                        context,
+                        table,
+                        table.sources(),
+                        source -> ConfirmedRows.requireRevisionsShown(context, table, source))
                 && passesEach(
-                        context, table.sources(), source -> context.stores().requireSound(table, source));
+                        context,
+                        table,
+                        table.sources(),
+                        source -> context.stores().requireSound(table, source));
         return passed ? Optional.of(new Survey(context, table, lastToken, Map.copyOf(rowsInFiles))) : Optional.empty();
     }
 
@@ -68,13 +81,15 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
         }
     }
 
-    private static boolean passesEach(WorkerContext context, List<Source> sources, Consumer<Source> check) {
+    private static boolean passesEach(
+            WorkerContext context, Table table, List<Source> sources, Consumer<Source> check) {
         for (Source source : sources) {
             try {
                 check.accept(source);
             } catch (StoreException e) {
                 context.reportFailure(new StoreException(
-                        "collected nothing of %s, because of '%s'".formatted(context.table(), source.name()), e));
+                        "collected nothing of %s, because of '%s'".formatted(context.table(), source.name()),
+                        new TableClient(context).causeOf(e, table)));
                 return false;
             }
         }

@@ -65,7 +65,8 @@ public final class Inspector extends Worker {
         try {
             return source.kind() == SourceKind.FILES ? inspectFiles(table, source) : inspectLanes(table, source);
         } catch (StoreException e) {
-            context.reportFailure(new StoreException("could not inspect '" + source.name() + "'", e));
+            context.reportFailure(
+                    new StoreException("could not inspect '" + source.name() + "'", catalog.causeOf(e, table)));
             return SourceHealth.unknown(source);
         }
     }

@@ -104,7 +104,7 @@ final class Job {
         }
     }
 
-    /** Notes for how long the present round has used next to no processor time. */
+    /** Notes for how long the present round has used next to no processor time, and had no answer from a store. */
     void blockedFor(Duration time) {
         blockedFor = time;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.pool;
 
+import io.fedcat.stores.StoreAnswers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -52,6 +53,8 @@ final class Scheduler implements AutoCloseable {
     private static final class Round {
         final Job job;
         final long threadId = Thread.currentThread().getId();
+        final StoreAnswers answers = StoreAnswers.ofThisThread();
+        long answered = answers.count();
         long sampledAtNanos = System.nanoTime();
         long busyAtNanos = sampledAtNanos;
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
@@ -113,7 +116,9 @@ final class Scheduler implements AutoCloseable {
             }
             round.blocked = blocked;
             round.sampledAtNanos = now;
-            round.busyAtNanos = blocked ? round.busyAtNanos : now;
+            long answered = round.answers.count();
+            round.busyAtNanos = blocked && answered == round.answered ? round.busyAtNanos : now;
+            round.answered = answered;
             round.job.blockedFor(Duration.ofNanos(now - round.busyAtNanos));
         }
     }

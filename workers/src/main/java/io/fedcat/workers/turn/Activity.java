@@ -1,5 +1,6 @@
 package io.fedcat.workers.turn;
 
+import io.fedcat.stores.StoreAnswers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +16,7 @@ public final class Activity {
 
     private final long threadId = Thread.currentThread().getId();
     private final AtomicLong steps = new AtomicLong();
+    private final StoreAnswers answers = StoreAnswers.ofThisThread();
     private volatile boolean excused;
 
     /** What a thread had done by some moment. */
@@ -49,6 +51,7 @@ public final class Activity {
     }
 
     Sample sample() {
-        return new Sample(System.nanoTime(), steps.get(), THREADS.getThreadCpuTime(threadId), excused);
+        return new Sample(
+                System.nanoTime(), steps.get() + answers.count(), THREADS.getThreadCpuTime(threadId), excused);
     }
 }

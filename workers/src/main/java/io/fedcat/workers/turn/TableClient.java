@@ -18,6 +18,8 @@ import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.retention.PinnedRows;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import java.util.List;
 import java.util.Optional;
@@ -82,6 +84,19 @@ public final class TableClient {
             }
             return Optional.empty();
         }
+    }
+
+    /** The true cause of a failure to read a cut that is not pinned. What a collector has freed since is not lost. */
+    public StoreException causeOf(StoreException failure, Table cut) {
+        boolean mayBeCollected = failure instanceof MissingDataException
+                && tableUnlessDropped()
+                        .filter(now -> now.changedAt() == cut.changedAt())
+                        .isEmpty()
+                && cut.changedAt() < retention().horizon();
+        return mayBeCollected
+                ? new StoreException(
+                        "this round has outlasted the catalog's retention of its cut. The next one takes a new cut")
+                : failure;
     }
 
     /** Only the first call makes the catalog read all of the table's retained history. */

@@ -1,13 +1,16 @@
 package io.fedcat.workers.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +23,28 @@ class SchedulerTest {
     void endTheRounds() {
         scheduler.close();
         over = true;
+    }
+
+    @Test
+    void aRoundIsNotStuckWhileASlowStoreAnswersIt() {
+        Job answered = job(JobKind.PUBLISH, () -> {
+            while (!over) {
+                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+                StoreAnswers.noteOne();
+            }
+        });
+        Job hung = job(JobKind.PUBLISH, () -> {
+            while (!over) {
+                LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            }
+        });
+        scheduler.add(answered);
+        scheduler.add(hung);
+
+        await().atMost(Duration.ofMinutes(2)).until(hung::isStuck);
+
+        assertThat(answered.problem()).isEmpty();
+        assertThat(answered.isStuck()).isFalse();
     }
 
     /** On one core, the endless round would use up the share of the publishers, and hold the collectors' only slot. */

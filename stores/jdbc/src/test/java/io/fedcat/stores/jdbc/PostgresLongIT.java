@@ -15,6 +15,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.ChildProcess;
@@ -93,6 +94,15 @@ class PostgresLongIT extends SqlStoreContract {
     @Override
     void tamper(String statement) {
         Psql.inLane(server, database, statement);
+    }
+
+    @Test
+    void anAnswerCountsAsProgressOfTheThreadThatAsked() {
+        long before = StoreAnswers.ofThisThread().count();
+
+        fill();
+
+        assertThat(StoreAnswers.ofThisThread().count()).isGreaterThan(before);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.Address;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -213,7 +214,9 @@ final class Clients implements AutoCloseable {
     /** @param what finishes the sentence "could not ..." */
     <T> T await(String what, Future<T> result) {
         try {
-            return result.get();
+            T answer = result.get();
+            StoreAnswers.noteOne();
+            return answer;
         } catch (ExecutionException e) {
             throw failure(what, e.getCause() == null ? e : e.getCause());
         } catch (InterruptedException e) {

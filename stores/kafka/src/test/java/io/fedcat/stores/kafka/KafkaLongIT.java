@@ -20,6 +20,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogTail;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.ChildProcess;
@@ -115,6 +116,15 @@ class KafkaLongIT extends LogStoreContract {
     @Override
     protected String location() {
         return location;
+    }
+
+    @Test
+    void anAnswerCountsAsProgressOfTheThreadThatAsked() {
+        long before = StoreAnswers.ofThisThread().count();
+
+        log.join(1, 2);
+
+        assertThat(StoreAnswers.ofThisThread().count()).isGreaterThan(before);
     }
 
     @Test

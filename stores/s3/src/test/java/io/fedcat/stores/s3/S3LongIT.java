@@ -12,6 +12,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.EveryType;
@@ -67,6 +68,15 @@ class S3LongIT extends FileStoreContract {
     @AfterAll
     static void stop() {
         server.close();
+    }
+
+    @Test
+    void anAnswerCountsAsProgressOfTheThreadThatAsked() {
+        long before = StoreAnswers.ofThisThread().count();
+
+        files.kept();
+
+        assertThat(StoreAnswers.ofThisThread().count()).isGreaterThan(before);
     }
 
     /** Threads of DuckDB, of the common pool and of an engine have no loader that knows Iceberg's classes. */

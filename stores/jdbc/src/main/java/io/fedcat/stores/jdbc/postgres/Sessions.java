@@ -3,6 +3,7 @@ package io.fedcat.stores.jdbc.postgres;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fedcat.stores.Address;
+import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
 import java.net.SocketTimeoutException;
@@ -125,6 +126,7 @@ final class Sessions implements AutoCloseable {
                 execute(connection, BEGIN.formatted(schema, USUAL_LOCK_TIMEOUT));
                 T result = work.apply(connection);
                 commit(connection);
+                StoreAnswers.noteOne();
                 return result;
             } catch (SQLException e) {
                 if (!hasFailed) {

@@ -1,0 +1,40 @@
+package io.fedcat.workers.collect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.turn.TableClient;
+import org.junit.jupiter.api.Test;
+
+class SurveyIT extends OnOneTable {
+    @Test
+    void aCutThatAnotherCollectorHasFreedIsNoLoss() {
+        Steps steps = new Steps();
+        WorkerContext slow = shipments.context("slow", steps);
+        shipments.handOff(10);
+        shipments.fold();
+        Retention retention = new TableClient(slow).retention();
+        Table cut = shipments.table();
+        shipments.handOff(10);
+        shipments.fold();
+
+        eventually(() -> {
+            shipments.collect();
+            return Survey.of(slow, cut, retention).isEmpty();
+        });
+
+        assertThat(steps.of(Step.FAILED))
+                .map(Event::detail)
+                .singleElement()
+                .asString()
+                .contains("outlasted the catalog's retention")
+                .doesNotContain("MissingData");
+        shipments.assertExact();
+    }
+}
