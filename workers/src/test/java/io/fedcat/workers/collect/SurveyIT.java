@@ -7,12 +7,12 @@ import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.turn.TableClient;
 import org.junit.jupiter.api.Test;
 
-class SurveyIT extends OnOneTable {
+class SurveyIT extends OnOwnCatalog {
     @Test
     void aCutThatAnotherCollectorHasFreedIsNoLoss() {
         Steps steps = new Steps();
@@ -23,11 +23,10 @@ class SurveyIT extends OnOneTable {
         Table cut = shipments.table();
         shipments.handOff(10);
         shipments.fold();
+        awaitHorizon();
+        shipments.collect();
 
-        eventually(() -> {
-            shipments.collect();
-            return Survey.of(slow, cut, retention).isEmpty();
-        });
+        assertThat(Survey.of(slow, cut, retention)).isEmpty();
 
         assertThat(steps.of(Step.FAILED))
                 .map(Event::detail)
