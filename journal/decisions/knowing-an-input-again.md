@@ -44,6 +44,9 @@ Equal bytes may be a repeat, a renamed file, a copy or another day's rows.
 | The time of writing | One job writes several files within a tick of the clock. Not built. |
 | The real path, or else the inode with that time | Chosen, from level 15. An archive's files share a time of whole seconds, and may get one inode in turn, so those also need the time of the inode's creation, or of its last change where none is kept. |
 
+Where no time of creation is kept, such a file that was renamed has a new path, its old inode and time, and a new time of change. So has an equal file of the next archive that got the inode of the deleted first.
+No other attribute is left, so the load asks for `--copies` in both cases.
+
 The same bytes at the same path, or from a pipe, count as a repeat. A job's retry that writes its file anew does exactly what the next day's run does, so only the user can tell them apart, with `--again`.
 An entry from before level 15 has no identity, and takes that of the next equal file that a load commits beside it. Refusing there would stop every job that names its whole directory.
 

@@ -100,7 +100,7 @@ class RepeatedInputsIT extends LoadedTables {
         load(write("in/a.csv", "id\n1\n"), write("in/empty.csv", "id\n")).text();
         write("in/empty too.csv", "id\n");
         load(home.resolve("in")).text();
-        write("in/a (1).csv", "id\n1\n");
+        write("in/b.csv", "id\n1\n");
         load(home.resolve("in")).assertFailed(ExitCode.REFUSED, "--copies skip");
         assertThat(load(home.resolve("in"), "--copies=skip").text()).startsWith("Loaded 0 rows");
         load(home.resolve("in"), "--copies=load").text();
@@ -345,6 +345,38 @@ class RepeatedInputsIT extends LoadedTables {
 
         assertThat(run("ingest", table, write("one.csv", "id\n77\n")).err()).contains("up to row 50000");
         assertThat(sql(COUNTS)).containsExactly("50004,50002");
+    }
+
+    @Test
+    void aFileThatIsNamedAsTheCopyOfItsNeighbourIsSkipped() throws IOException {
+        create("id long", "").text();
+        load(write("in/a.csv", "id\n1\n")).text();
+        assertThat(load(write("in/a (1).csv", "id\n1\n")).text()).startsWith("Loaded 0 rows");
+        load(home.resolve("in")).text();
+        load(write("in/b (1).csv", "id\n1\n")).assertFailed(ExitCode.REFUSED, "--copies skip");
+        assertThat(sql(COUNTS)).containsExactly("1,1");
+    }
+
+    @Test
+    void aSkippedCopyCanStillBeLoaded() throws IOException {
+        create("id long", "").text();
+        load(write("in/monday.csv", "id\n1\n")).text();
+        load(write("in/tuesday.csv", "id\n1\n"), write("in/wednesday.csv", "id\n2\n"), "--copies=skip")
+                .text();
+        load(home.resolve("in"), "--copies=load").text();
+        assertThat(sql(COUNTS)).containsExactly("3,2");
+    }
+
+    @Test
+    void theMendedFileOfAFailedDirectoryIsNotToldToSkipTheRowsOfOtherFiles() throws IOException {
+        create("id long", "").text();
+        String rows = IntStream.range(0, 50_000).mapToObj(id -> id + "\n").collect(joining("", "id\n", ""));
+        write("in/a.csv", "id\n-1\n");
+        write("in/b.csv", rows + "x\n");
+        assertThat(run("ingest", table, home.resolve("in")).err()).contains("in row 50002");
+        assertThat(run("ingest --claim-ttl 1s", table, write("in/b.csv", rows)).err())
+                .contains("Take the rows that the table has out")
+                .doesNotContain("--skip 50000");
     }
 
     @Test

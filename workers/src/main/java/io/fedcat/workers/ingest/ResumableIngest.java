@@ -6,6 +6,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.progress.Note;
+import io.fedcat.workers.progress.RunAge;
 import io.fedcat.workers.turn.TableClient;
 import java.util.Iterator;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class ResumableIngest {
     private final TableClient catalog;
     private final String source;
     private final Options options;
-    private final long startedAtNanos;
+    private final RunAge age;
 
     private @Nullable BatchWriter writer;
     private long rowsDone;
@@ -58,7 +59,7 @@ public final class ResumableIngest {
 
     /** @param startedAtNanos when the run began, by {@link System#nanoTime}. It fails if another run of its input has succeeded since. */
     public ResumableIngest(WorkerContext context, String source, Options options, long startedAtNanos) {
-        this.startedAtNanos = startedAtNanos;
+        this.age = new RunAge(context, startedAtNanos);
         this.context = context;
         this.catalog = new TableClient(context);
         this.source = source;
@@ -91,7 +92,7 @@ public final class ResumableIngest {
             var unused = report.getAsBoolean();
             return;
         }
-        Start start = new Start(context, source, options, input, startedAtNanos);
+        Start start = new Start(context, source, options, input, age);
         try (BatchWriter opened = new BatchWriter(context, source, start.takeNote(options.forget()))) {
             writer = opened;
             Overlaps overlaps = start.overlaps();

@@ -39,13 +39,29 @@ record Samples(List<Integer> columns, List<List<Integer>> rows) {
     static Samples of(Batch batch, Schema schema, Spelling spelling) {
         List<Column> columns = schema.columns().stream().limit(COLUMNS).toList();
         Map<String, Column> names = byName(columns);
-        int size = batch.rows().size();
-        int count = Math.min(ROWS, size);
+
         return new Samples(
                 columns.stream().map(Column::id).toList(),
-                IntStream.range(0, count)
-                        .mapToObj(i -> hashes(batch.rows().get((int) ((long) i * size / count)), names, spelling))
+                placesAmong(batch.rows().size())
+                        .mapToObj(place -> hashes(batch.rows().get(place), names, spelling))
                         .toList());
+    }
+
+    private static IntStream placesAmong(long size) {
+        int count = (int) Math.min(ROWS, size);
+        return IntStream.range(0, count).map(i -> (int) (i * size / count));
+    }
+
+    /** Whether a batch has some of them in other places than did the one of so many rows that they were taken from. */
+    boolean haveMovedIn(Batch batch, long size, Schema schema) {
+        Batch inPlace = new Batch(
+                placesAmong(size)
+                        .filter(place -> place >= 0 && place < batch.rows().size())
+                        .mapToObj(batch.rows()::get)
+                        .toList(),
+                0,
+                0);
+        return new Comparison(inPlace, schema).countOf(this) < new Comparison(batch, schema).countOf(this);
     }
 
     /** Compares one batch with any number of samples, and hashes its rows only once for each set of columns. */

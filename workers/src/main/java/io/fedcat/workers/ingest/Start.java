@@ -9,6 +9,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.input.SpacedRow;
 import io.fedcat.workers.progress.Note;
+import io.fedcat.workers.progress.RunAge;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
@@ -36,15 +37,15 @@ final class Start {
     private final @Nullable String name;
     private final @Nullable StoredInput stored;
     private final Input input;
-    private final long startedAtNanos;
+    private final RunAge age;
     private final Table table;
     private final Samples.Comparison comparison;
     private final Copies copies;
     private final List<Overlaps.Earlier> others = new ArrayList<>();
 
     /** @param input with its first batch read */
-    Start(WorkerContext context, String source, ResumableIngest.Options options, Input input, long startedAtNanos) {
-        this.startedAtNanos = startedAtNanos;
+    Start(WorkerContext context, String source, ResumableIngest.Options options, Input input, RunAge age) {
+        this.age = age;
         this.context = context;
         this.source = source;
         this.name = options.name();
@@ -88,7 +89,16 @@ final class Start {
             try {
                 HeldNote settled = takeOver(similar, notes);
                 if (!settled.says().wroteNothing()) {
-                    throw Refusals.differs(settled.says());
+                    Beginning other = settled.says().beginning();
+                    // That input's count of rows would then skip the wrong ones of this.
+                    throw other.samples()
+                                            .haveMovedIn(
+                                                    input.batch(),
+                                                    other.digests().rows(),
+                                                    table.schema())
+                                    && other.skipped() == input.skipped()
+                            ? Refusals.overlaps(settled.says(), input.batch(), input.batch())
+                            : Refusals.differs(settled.says());
                 }
                 remove(settled);
             } catch (StoreException refusal) {
@@ -327,7 +337,7 @@ final class Start {
         IngestNote says = new IngestNote(
                 beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
         try {
-            return notes.begun(note.begin(says, startedAtNanos), says);
+            return notes.begun(note.begin(says, age), says);
         } catch (CatalogException e) {
             // A node refuses a long note unread, so its own message names no table.
             throw e.code() == ErrorCode.FORBIDDEN

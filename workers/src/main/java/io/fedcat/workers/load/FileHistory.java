@@ -158,12 +158,11 @@ final class FileHistory {
         if (earlier != null) {
             boolean isACopy =
                     earlier.entry().state == State.WHOLE && earlier.entry().file.isOtherThan(wholeOf(file));
-            if (!isACopy) {
-                if (paged.contains(earlier.entry()) && knows(file)) {
-                    return;
-                }
-                entries.remove(earlier.entry());
+            // A copy was only skipped, and may yet be loaded.
+            if (isACopy || (paged.contains(earlier.entry()) && knows(file))) {
+                return;
             }
+            entries.remove(earlier.entry());
         }
         State state = done == 0 ? State.WAITING : done == known.size() ? State.WHOLE : State.BEGUN;
         KnownFile now = done == 0 ? wholeOf(file) : known.get(done - 1);

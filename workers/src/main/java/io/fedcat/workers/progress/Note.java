@@ -12,7 +12,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One of a table's notes, as it was last read or set. A change that is made from it is refused as {@code progress_changed}
@@ -30,7 +29,7 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
     private static final long ROUNDING_MS = 3;
 
     /** Longer than almost any commit takes. */
-    private static final Duration MARGIN = Duration.ofMillis(500);
+    static final Duration MARGIN = Duration.ofMillis(500);
 
     /** No process can be started in less. */
     private static final Duration PROMPT = Duration.ofMillis(10);
@@ -81,14 +80,12 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
      *
      * <p>The catalog counts back from when a commit arrives, so the time on the way makes the run seem younger. The first commit
      * therefore claims an age that is greater by a margin. Only if that proves nothing do we try for a closer answer.
-     *
-     * @param startedAtNanos by {@link System#nanoTime}
      */
-    public Note begin(Object value, long startedAtNanos) {
+    public Note begin(Object value, RunAge age) {
         Note note = this;
         try {
             long sentAtNanos = System.nanoTime();
-            note = setUnlessFinishedSince(startedAtNanos - MARGIN.toNanos(), value);
+            note = setUnlessFinishedSince(age.ownMs() + MARGIN.toMillis(), value);
             if (System.nanoTime() - sentAtNanos < MARGIN.toNanos()) {
                 return note;
             }
@@ -98,8 +95,9 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
             }
         }
         for (int tries = 0; tries < MOST_BEGINNINGS; tries++) {
+            long lostMs = age.lostMs();
             long sentAtNanos = System.nanoTime();
-            note = note.setUnlessFinishedSince(startedAtNanos, value);
+            note = note.setUnlessFinishedSince(age.ownMs() - lostMs, value);
             if (System.nanoTime() - sentAtNanos < PROMPT.toNanos()) {
                 break;
             }
@@ -122,9 +120,9 @@ public record Note(WorkerContext context, long tableId, String id, long tag) {
         return new SetProgress(context.table(), tableId, id, tag, 0, null, finished, 0);
     }
 
-    private Note setUnlessFinishedSince(long nanos, Object value) {
+    private Note setUnlessFinishedSince(long ageMs, Object value) {
         SetProgress plain = change(value);
-        long runningMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos) - ROUNDING_MS);
+        long runningMs = Math.max(0, ageMs - ROUNDING_MS);
         return save(new SetProgress(plain.table(), tableId, id, tag, plain.tag(), plain.note(), false, runningMs));
     }
 

@@ -1,6 +1,7 @@
 package io.fedcat.workers.progress;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.client.FedcatClient;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,11 +34,44 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NoteTest {
     private static final TableName TABLE = TableName.parse("shop.orders");
 
+    private final MemoryCatalog catalog = MemoryCatalog.empty(Duration.ofMinutes(10));
+
+    private interface Case {
+        void run(Note none, Late node) throws InterruptedException;
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 400, 900})
     void aRunThatBeganBeforeAnotherSucceededIsRefusedHoweverLateItsFirstCommit(long lateMs, @TempDir Path dir)
             throws InterruptedException {
-        Late node = new Late(new MemoryNode(MemoryCatalog.empty(Duration.ofMinutes(10))), new AtomicLong());
+        withATable(dir, (none, node) -> {
+            Note first = none.begin("first", new RunAge(none.context(), System.nanoTime()));
+            RunAge second = new RunAge(none.context(), System.nanoTime());
+            Thread.sleep(300);
+            first.finish();
+
+            node.nextDelayMs().set(lateMs);
+            assertThatThrownBy(() -> none.begin("second", second))
+                    .hasMessageContaining("another has succeeded since this one began");
+        });
+    }
+
+    @Test
+    void aRunThatBeganAfterAnotherSucceededGoesOnThoughTheCatalogsClockHasStoodStill(@TempDir Path dir)
+            throws InterruptedException {
+        withATable(dir, (none, node) -> {
+            catalog.pass(Duration.ofMinutes(1));
+            none.begin("first", new RunAge(none.context(), System.nanoTime())).finish();
+            RunAge second = new RunAge(none.context(), System.nanoTime());
+            catalog.pass(Duration.ofSeconds(-1));
+            Thread.sleep(1000);
+
+            assertThat(none.begin("second", second).tag()).isPositive();
+        });
+    }
+
+    private void withATable(Path dir, Case test) throws InterruptedException {
+        Late node = new Late(new MemoryNode(catalog), new AtomicLong());
         try (FedcatClient client =
                         FedcatClient.connect(InProcessTransport.listen(node).toString());
                 Stores stores = new Stores(StoreSettings.NONE)) {
@@ -47,14 +82,7 @@ class NoteTest {
                             List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
                             List.of(SourceSpec.log("log", dir.toString(), 1)))));
             Note none = Note.in(client.progress(TABLE).join(), "input", context);
-            Note first = none.begin("first", System.nanoTime());
-            long secondBegan = System.nanoTime();
-            Thread.sleep(300);
-            first.finish();
-            node.nextDelayMs().set(lateMs);
-
-            assertThatThrownBy(() -> none.begin("second", secondBegan))
-                    .hasMessageContaining("another has succeeded since this one began");
+            test.run(none, node);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class JsonEscapes {
     private static final Set<String> NESTED = Set.of("LIST", "ARRAY", "STRUCT", "TUPLE", "MAP");
+    private static final String SELECT = "SELECT";
     private static final String BEFORE = " list_transform([";
     /** It has no backslash, which {@link ParsedQuery} would take amiss beside a Unicode space. */
     private static final String AFTER = """
@@ -53,15 +54,36 @@ final class JsonEscapes {
             throw new QueryException("expected to see how the query casts the text of its files; could not."
                     + " Nothing was changed. Give each file an alias, as in FROM 'ports.csv' p");
         }
+        if (plan.path("error").asBoolean() && !isUnbound(plan) && NamedFiles.hasQueryAsText(escapes.tree)) {
+            throw new QueryException(
+                    "expected to see how the query casts the text of its files; could not. Nothing was changed. Write the text of query() as a subquery");
+        }
         List<JsonNode> casts = castsOfText(plan);
         List<JsonNode> marked = casts.isEmpty() ? casts : escapes.withWrittenCastsMarked(standIns.select());
         for (int i = 0; i < casts.size(); i++) {
             if (marked.size() != casts.size()
                     || !marked.get(i).at("/function_data/try_cast").asBoolean()) {
-                escapes.mend(casts.get(i));
+                escapes.mend(casts.get(i), marked.size() != casts.size());
             }
         }
+        escapes.mendFolded(plan, new HashSet<>());
         return escapes.edits.result();
+    }
+
+    /** DuckDB works some constants out as it binds, as in {@code ['[1]', [2]][1]}. Each shows its casts if it is planned alone, in its place. */
+    private void mendFolded(JsonNode plan, Set<Span> seen) {
+        for (JsonNode constant : Trees.nodesOfType(plan, "VALUE_CONSTANT")) {
+            Span.of(constant)
+                    .filter(span -> Stream.ofNullable(expressions.get(span))
+                            .anyMatch(written -> !written.path("class").asText().equals("CONSTANT")))
+                    .filter(span ->
+                            span.start() > SELECT.length() && edits.at(span).contains("\\") && seen.add(span))
+                    .ifPresent(span -> {
+                        JsonNode alone = planOf(SELECT + " ".repeat(span.start() - SELECT.length()) + edits.at(span));
+                        castsOfText(alone).forEach(cast -> mend(cast, true));
+                        mendFolded(alone, seen);
+                    });
+        }
     }
 
     private static boolean isUnbound(JsonNode plan) {
@@ -104,10 +126,11 @@ final class JsonEscapes {
         }
     }
 
-    private void mend(JsonNode cast) {
+    /** @param mayBeWritten false if it is known to be no CAST of the query */
+    private void mend(JsonNode cast, boolean mayBeWritten) {
         Span span = Span.of(cast).orElseThrow(JsonEscapes::refusal);
         JsonNode written = Optional.ofNullable(expressions.get(span)).orElseThrow(JsonEscapes::refusal);
-        if (isAsked(written, new HashSet<>())) {
+        if (isAsked(written, new HashSet<>(), mayBeWritten)) {
             return;
         }
         String kind = written.path("class").asText();
@@ -136,17 +159,22 @@ final class JsonEscapes {
     }
 
     /** A cast that is used again by its alias has the place of that use. */
-    private boolean isAsked(JsonNode written, Set<String> followed) {
+    private boolean isAsked(JsonNode written, Set<String> followed, boolean mayBeWritten) {
         JsonNode names = written.path("column_names");
         if (names.size() != 1) {
-            return NESTED.contains(written.at("/type_expr/type_name").asText().toUpperCase(Locale.ROOT))
+            return ((mayBeWritten || followed.isEmpty())
+                            && NESTED.contains(
+                                    written.at("/type_expr/type_name").asText().toUpperCase(Locale.ROOT)))
                     || written.path("function_name").asText().equalsIgnoreCase("cast_to_type");
         }
         String name = names.get(0).asText();
         return followed.add(name)
-                && selected()
-                        .anyMatch(
-                                item -> item.path("alias").asText().equalsIgnoreCase(name) && isAsked(item, followed));
+                && Trees.nodesOfType(tree, "SELECT_NODE").stream()
+                        .filter(select ->
+                                Trees.nodesOfType(select, "COLUMN_REF").contains(written))
+                        .flatMap(select -> select.path("select_list").valueStream())
+                        .anyMatch(item -> item.path("alias").asText().equalsIgnoreCase(name)
+                                && isAsked(item, followed, mayBeWritten));
     }
 
     private Stream<JsonNode> selected() {

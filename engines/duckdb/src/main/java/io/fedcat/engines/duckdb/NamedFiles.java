@@ -20,7 +20,7 @@ final class NamedFiles {
     private static final Pattern OF_TEXT =
             Pattern.compile("(?is)read_(csv|json|ndjson)\\w*|.*\\.(csv|tsv|json|jsonl|ndjson)(\\.gz|\\.zst)?");
 
-    private static final Pattern READER = Pattern.compile("(?i)read_\\w+|parquet_scan");
+    private static final Pattern READER = Pattern.compile("(?i)read_\\w+|parquet_scan|query_table");
     private static final String STAND_IN = "CREATE TABLE %s AS FROM %s LIMIT 0";
 
     record StandIns(String select, Set<String> tables) {
@@ -37,6 +37,10 @@ final class NamedFiles {
 
     static boolean mayBeRead(JsonNode tree) {
         return readersIn(tree).findAny().isPresent();
+    }
+
+    static boolean hasQueryAsText(JsonNode tree) {
+        return readersIn(tree).anyMatch("query"::equalsIgnoreCase);
     }
 
     static boolean mayReadParquet(JsonNode tree) {

@@ -1,0 +1,13 @@
+# An ingest that is killed as it exits counts as a success
+
+Date: 2027-01-09. Area: workers. Status: open. Ids: catalog/06.
+
+Found by an independent test of the catalog at 59b5f621.
+
+**How it shows.** An ingest has printed `Ingested`, and is killed while it waits for the reply to the commit that removes its note. Its repeat writes every row again, with or without `--id`.
+
+**Cause.** After exit code 0 the same command must write its input again, and after a kill it must not.
+
+**Why no fix is possible.** Take a run's last message. A process that exits after it and one that is killed after it leave the catalog and the stores alike, so the next run cannot treat them differently.
+To wait less for the last reply would shorten the time in which this can happen. But a removal that is then lost has the next equal input skipped, which is a loss. To remember finished names would skip it always.
+So the line `Ingested` marks the success: it is written before the note goes, and a run that could not write it keeps its note.
