@@ -141,6 +141,33 @@ class RestoredCatalogIT {
         }
     }
 
+    @Test
+    void aLogWhoseRecordsTheLostCatalogHadLetGoCanBeRelocated() throws IOException {
+        try (LocalCluster original = cluster("original").start()) {
+            BackedUpTable table = new BackedUpTable(original, dir, "t.t").create();
+            table.run("ingest TABLE --source log", table.write("1.csv", "id\n1\n"))
+                    .text();
+            table.run("backup create --copy", dir.resolve("backup")).text();
+            table.move("log", "files");
+            table.run("ingest TABLE --source log", table.write("2.csv", "id\n2\n"))
+                    .text();
+            table.outwaitRetention();
+            table.run("collector TABLE --once").text();
+        }
+        try (LocalCluster restored =
+                cluster("restored").restoring(dir.resolve("backup")).start()) {
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
+            table.run("backup accept TABLE --yes").text();
+
+            Path moved = Files.move(table.place("log"), table.place("moved"));
+            table.run("table relocate TABLE --no-notice log", moved).text();
+            table.run("table relocate TABLE log", Files.createSymbolicLink(table.place("link"), moved))
+                    .text();
+
+            assertThat(table.ids()).containsExactly("1");
+        }
+    }
+
     private ClusterBuilder cluster(String name) {
         return LocalCluster.in(dir.resolve(name)).nodes(1).retention(Duration.ofSeconds(1));
     }

@@ -69,6 +69,36 @@ class SharedLogHoldsIT extends OnOwnCatalog {
     }
 
     @Test
+    void soDoesACopyFromBeforeThereWereWatermarks() throws IOException {
+        shipments.handOff(8);
+        removeTheWatermark();
+        Path older = Volumes.copy(dir.resolve(LOG), dir.resolve("older"));
+        ofAnotherCatalog().join(1, 4);
+        Disk.deleteTree(dir.resolve(LOG));
+        Files.move(older, dir.resolve(LOG));
+
+        assertTrimmedOnlyAfterAPermit("put back");
+    }
+
+    @Test
+    void anEarlierReleasesLogWithNewPermissionsIsNoCopy() throws IOException {
+        shipments.handOff(8);
+        removeTheWatermark();
+        Files.setPosixFilePermissions(
+                dir.resolve(LOG).resolve("identity"), PosixFilePermissions.fromString("rw-rw----"));
+        awaitHorizon();
+
+        assertThat(collect(shipments.stores())).isEmpty();
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    private void removeTheWatermark() throws IOException {
+        for (Path note : Volumes.filesIn(dir.resolve(LOG), "watermark")) {
+            Files.delete(note);
+        }
+    }
+
+    @Test
     void soDoesALogOfWhichOnlyTheFilesThatDifferArePutBack() throws IOException {
         shipments.handOff(8);
         Path log = dir.resolve(LOG);

@@ -44,11 +44,20 @@ record LogArrival(FedcatClient catalog, Stores stores, Table table, Source old, 
         LaneVector floor = stores.join(table, copy, table.schema().id());
         LaneVector start = copy.lanes().start();
         for (int lane = 0; lane < start.size(); lane++) {
-            if (floor.get(lane) > start.get(lane)) {
+            if (floor.get(lane) > start.get(lane) && !wasLetGoAlready(lane, floor.get(lane))) {
                 throw new StoreException(
                         "'%s' was not relocated, because another table's collector is trimming lane %d at '%s' to position %d, and this one shows it from %d"
                                 .formatted(copy.name(), lane, location, floor.get(lane), start.get(lane)));
             }
+        }
+    }
+
+    /** A restored table may show records that the lost catalog's collector had let go. The copy has inherited that floor. */
+    private boolean wasLetGoAlready(int lane, long floor) {
+        try {
+            return stores.log(table, old).floor(lane + 1).get(lane) >= floor;
+        } catch (StoreException perhapsWhyItIsRelocated) {
+            return table.restoredAt() > 0;
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -75,7 +76,15 @@ record TrimPermit(Board board) {
 
     /** For a board that turns out to be older than it was. */
     void withdraw() {
-        placesIn(board.read()).keySet().forEach(id -> board.remove(List.of(ANSWER + id, QUESTION + id)));
+        withdraw(anyPlace -> true);
+    }
+
+    void withdraw(LongPredicate ofPlace) {
+        placesIn(board.read()).forEach((id, place) -> {
+            if (ofPlace.test(place)) {
+                board.remove(List.of(ANSWER + id, QUESTION + id));
+            }
+        });
     }
 
     /** By the id of each whole permit. */

@@ -46,8 +46,17 @@ record IdentityFile(Path directory) {
 
     /** See {@link io.fedcat.stores.hold.Board#place}. No tool can give a copy its original's time of change. A new owner alters it too. */
     long place() {
+        return micros("unix:ctime");
+    }
+
+    /** No {@link #place} of this very file is lower. */
+    long created() {
+        return Math.min(micros("creationTime"), place());
+    }
+
+    private long micros(String attribute) {
         try {
-            return ((FileTime) Files.getAttribute(directory.resolve(NAME), "unix:ctime", LinkOption.NOFOLLOW_LINKS))
+            return ((FileTime) Files.getAttribute(directory.resolve(NAME), attribute, LinkOption.NOFOLLOW_LINKS))
                     .to(TimeUnit.MICROSECONDS);
         } catch (NoSuchFileException none) {
             return 0;

@@ -70,7 +70,11 @@ final class LocalLog implements LogStore {
                 new DirectoryBoard(directory.resolve("roster")),
                 Optional.of(new DirectoryBoard(directory.resolve("lane-0").resolve("readers"))),
                 tenancy.catalogId());
-        this.watermark = new Watermark(board, tenancy.location(), holds::withdrawPermit);
+        this.watermark = new Watermark(
+                board,
+                tenancy.location(),
+                holds::withdrawPermit,
+                () -> holds.withdrawPermitOfPlaceBelow(identityFile.created()));
         this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
 

@@ -28,8 +28,9 @@ import java.util.stream.Stream;
  * has only the readers that come to it.
  *
  * @param onCopy is run before a copy gets a watermark of its own
+ * @param onNone is run before a log gets its first
  */
-record Watermark(DirectoryBoard board, Location location, Runnable onCopy) {
+record Watermark(DirectoryBoard board, Location location, Runnable onCopy, Runnable onNone) {
     private static final String BLANK = Board.PLACES_PREFIX + "watermark-blank-";
     private static final String DESCRIPTION = Board.PLACES_PREFIX + "watermark-file-";
 
@@ -69,6 +70,9 @@ record Watermark(DirectoryBoard board, Location location, Runnable onCopy) {
                 }
             }
             old.addAll(List.of(DESCRIPTION + mark.getKey(), BLANK + mark.getKey()));
+        }
+        if (old.isEmpty()) {
+            onNone.run();
         }
         if (places.addAll(here) || isDue) {
             String id = UUID.randomUUID().toString();
