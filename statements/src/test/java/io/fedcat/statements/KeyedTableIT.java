@@ -455,6 +455,21 @@ class KeyedTableIT extends KeyedTables {
         }
     }
 
+    /** So no purge can erase that order by itself. */
+    @Test
+    void afterAPurgeTheDeletedRowsOrderStillDividesReplaysFromNewRecords() {
+        create(ORDERED);
+        sql("INSERT INTO @ VALUES (1, 19840229, 'deleted'), (2, 19840228, 'deleted')");
+        sql("DELETE FROM @ WHERE id < 3");
+        Purge purge = new Purge(context());
+        assertThat(Patience.until(Patience.LONG, () -> purge.round().isComplete()))
+                .isTrue();
+
+        send(put(1, 19840229, "deleted"), put(2, 19840229, "new"));
+
+        assertThat(rows()).containsExactly("2:new");
+    }
+
     @Test
     void aPurgeErasesReplacedRowsAndKeepsTheGraves() {
         create(ORDERED);

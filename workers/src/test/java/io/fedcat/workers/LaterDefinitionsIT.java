@@ -17,6 +17,7 @@ import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.bad.Sweep;
@@ -37,6 +38,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,65 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         assertThat(shipments.scan(shipments.table())).containsOnlyKeys(0L, 1L, 100L);
         assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
         assertThat(Volumes.filesIn(dir.resolve(FILES), "/data/")).isEmpty();
+    }
+
+    @Test
+    void aLaterTableWithoutNamePlatesIsFoundByItsSnapshotAndNotByAnotherTable() throws IOException {
+        CreateTable creation = loseWithItsPlates(() -> {
+            insert("folded", 100);
+            shipments.fold();
+            shipments.ingest(ROWS, 2);
+        });
+        TableName neighbour = TableName.parse("other.neighbour");
+        shipments.commit(new CreateTable(neighbour, creation.columns(), creation.sources()));
+        WorkerContext own = shipments.context("operator");
+        assertThat(new TableRecovery(WorkerContext.of(own.client(), own.stores(), neighbour, "operator"))
+                        .export(dir.resolve("neighbours"))
+                        .rows())
+                .isZero();
+
+        Exported exported = export();
+        assertThat(exported.rows("missing"))
+                .extracting(row -> row.get("status"))
+                .containsExactlyInAnyOrder("folded", "loaded 0", "loaded 1");
+        exported.ingestInto(LOG);
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(exported.counts()));
+
+        assertThat(shipments.scan(shipments.table())).containsOnlyKeys(0L, 1L, 100L);
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+        assertThat(Volumes.filesIn(dir.resolve(FILES), "/data/")).isEmpty();
+    }
+
+    @Test
+    void aLaterTableThatLeftNoNameIsExportedByItsId() throws IOException {
+        long[] lost = new long[1];
+        loseWithItsPlates(() -> {
+            lost[0] = shipments.table().id();
+            insert("edited", 100);
+            shipments.ingest(ROWS, 2);
+        });
+        TableRecovery recovery = Exported.recovery(shipments);
+
+        assertThat(recovery.export(dir.resolve("named"), Set.of(lost[0])).missing())
+                .isEqualTo(3);
+        assertThatThrownBy(() -> recovery.export(dir.resolve("wrong"), Set.of(shipments.table().id())))
+                .hasMessageContaining("ids from before a restore");
+    }
+
+    /** Leaves the stores as a release below level 14 would, and creates the table again. */
+    private CreateTable loseWithItsPlates(Runnable writes) throws IOException {
+        CreateTable creation = shipments.creation();
+        shipments.drop();
+        backUp();
+        shipments.commit(creation);
+        writes.run();
+        for (String store : List.of(ROWS, FILES)) {
+            assertThat(Disk.deleteTree(dir.resolve(store).resolve("fedcat-tables")))
+                    .isPositive();
+        }
+        restore();
+        shipments.commit(creation);
+        return creation;
     }
 
     @Test

@@ -42,9 +42,17 @@ abstract class KeptRowsCommands extends CatalogCommand {
     void export(
             @Parameters(paramLabel = "TABLE") TableName table,
             @Parameters(paramLabel = "DIR", description = "A new or empty directory.") Path directory,
+            @Option(
+                            names = "--lost-id",
+                            paramLabel = "ID",
+                            description =
+                                    "The id of a lost table of this name, if its release left no name in the stores.")
+                    @Nullable
+                    Set<Long> lostIds,
             @Mixin LocationsOption locations)
             throws IOException {
-        Export export = take(table, locations, recovery -> recovery.export(directory));
+        Export export =
+                take(table, locations, recovery -> recovery.export(directory, lostIds == null ? Set.of() : lostIds));
         export.unreadable().forEach((name, why) -> note("%s cannot be read: %s".formatted(name, why)));
         long restoredAt = catalog().catalogTag().join().restoredAt();
         if (restoredAt > 0
@@ -55,6 +63,8 @@ abstract class KeptRowsCommands extends CatalogCommand {
             note(
                     "%s was created after the restore. If a lost table had its name, its rows were looked for only at this one's locations. A relative path may have led elsewhere before the restore"
                             .formatted(table));
+            note(
+                    "a release below format level 14 may have left no name with its rows. If a directory CATALOG-ID-SOURCE or a schema fedcat_CATALOG_ID_SOURCE has them, add: --lost-id ID");
         }
         print(
                 new Exported(

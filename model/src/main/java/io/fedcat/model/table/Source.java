@@ -80,9 +80,14 @@ public record Source(
     public static String freshField(SourceKind kind, int fieldOffset, Column column) {
         return switch (kind) {
             case LOG -> column.name();
-            case ROWS -> "c" + (fieldOffset + column.id());
+            case ROWS -> rowField(fieldOffset + column.id());
             case FILES -> Integer.toString(fieldOffset + column.id());
         };
+    }
+
+    /** What a row store calls the field of this number. */
+    public static String rowField(int number) {
+        return "c" + number;
     }
 
     /**

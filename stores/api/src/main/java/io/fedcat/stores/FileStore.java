@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +197,12 @@ public interface FileStore extends Store {
     SavedEdits savedEdits();
 
     NamePlates namePlates();
+
+    /**
+     * Those of some tables whose snapshots at this location have this table's name, each with the names of its columns by their ids.
+     * On an object store it lists the files of all the location's tables.
+     */
+    Map<Long, Map<Integer, String>> foldedNamesakes(LongPredicate tableIds);
 
     RescuedRows rescuedRows();
 

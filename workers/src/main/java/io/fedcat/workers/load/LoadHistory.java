@@ -129,7 +129,8 @@ public final class LoadHistory {
     static <T> T parse(ProgressList.Entry entry, Class<T> type) {
         return Note.parse(entry.note(), type)
                 .orElseThrow(() -> ErrorCode.PROGRESS_CHANGED.exception(
-                        "expected the note '%s' to list the files that were loaded; found another text", entry.id()));
+                        "expected the note '%s' to list the files that were loaded; found another text. If a later release has loaded this table, upgrade this client",
+                        entry.id()));
     }
 
     /**

@@ -71,15 +71,19 @@ final class KeptData implements AutoCloseable {
 
     /** It works in quarantine too. */
     static KeptData toRead(WorkerContext context) {
-        return new KeptData(context, false);
+        return toRead(context, TablesWithoutPlates.FOLDED);
+    }
+
+    static KeptData toRead(WorkerContext context, TablesWithoutPlates withoutPlates) {
+        return new KeptData(context, withoutPlates, false);
     }
 
     /** The catalog refuses it while the table is in quarantine. */
     static KeptData toDiscard(WorkerContext context) {
-        return new KeptData(context, true);
+        return new KeptData(context, TablesWithoutPlates.FOLDED, true);
     }
 
-    private KeptData(WorkerContext context, boolean toDiscard) {
+    private KeptData(WorkerContext context, TablesWithoutPlates withoutPlates, boolean toDiscard) {
         FedcatClient catalog = context.client();
         TableName name = context.table();
         this.context = context;
@@ -101,7 +105,7 @@ final class KeptData implements AutoCloseable {
             if (toDiscard) {
                 table.ifPresent(this::takeOverLaterStores);
             }
-            table.ifPresent(present -> addLostNamesakes(present, toDiscard));
+            table.ifPresent(present -> addLostNamesakes(present, withoutPlates, toDiscard));
             for (Retention.Departed source : retention.departed()) {
                 // The store of one that was freed may be gone.
                 if (!source.freed()) {
@@ -164,7 +168,7 @@ final class KeptData implements AutoCloseable {
     }
 
     /** A table that was created after the backup has another id than the one that was created in its place, and so other directories. */
-    private void addLostNamesakes(Table present, boolean toDiscard) {
+    private void addLostNamesakes(Table present, TablesWithoutPlates withoutPlates, boolean toDiscard) {
         if (isQuarantined || restoredAt == 0) {
             return;
         }
@@ -172,6 +176,7 @@ final class KeptData implements AutoCloseable {
                         retention.stores().stream().map(Retention.Store::tableId),
                         retention.departed().stream().map(Retention.Departed::tableId))
                 .collect(Collectors.toSet());
+        plates.putAll(withoutPlates.before(present, restoredAt, stores));
         plates.putAll(stores.namePlatesAround(present));
         for (long lost : plates.values().stream()
                 .map(NamePlates.Plate::tableId)

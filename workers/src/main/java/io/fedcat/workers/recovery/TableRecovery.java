@@ -70,7 +70,16 @@ public final class TableRecovery {
      * @throws RecoveryRefusedException if the table cannot be read, since nothing would then tell which rows it lacks
      */
     public Export export(Path directory) throws IOException {
-        try (KeptData data = KeptData.toRead(context)) {
+        return export(directory, Set.of());
+    }
+
+    /** @param lostIds of lost tables that had this one's name, though no store says so */
+    public Export export(Path directory, Set<Long> lostIds) throws IOException {
+        try (KeptData data = KeptData.toRead(context, new TablesWithoutPlates(lostIds))) {
+            if (!data.lostNamesakes().containsAll(lostIds)) {
+                throw new RecoveryRefusedException(
+                        "expected ids from before a restore, after which %s was created with a row or file store; found %s".formatted(context.table(), lostIds));
+            }
             return new Exporter(data, directory).write();
         } catch (MissingDataException e) {
             throw unreadable("exported", String.valueOf(e.getMessage()));

@@ -435,6 +435,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public Map<Long, Map<Integer, String>> foldedNamesakes(LongPredicate tableIds) {
+        return new FoldedNamesakes(io, layout, tenancy).among(tableIds);
+    }
+
+    @Override
     public RescuedRows rescuedRows() {
         return new RescuedFiles(io, layout);
     }
