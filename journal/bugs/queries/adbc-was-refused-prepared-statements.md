@@ -1,6 +1,6 @@
 # ADBC was refused every prepared statement
 
-Date: 2027-01-09. Area: queries. Status: open. Ids: statements/11.
+Date: 2027-01-09. Area: queries. Status: fixed. Ids: statements/11.
 
 **Found** by an independent test of statements. A prepared INSERT was refused for lacking `fedcat-autocommit`, which the connection had.
 
@@ -10,4 +10,4 @@ Date: 2027-01-09. Area: queries. Status: open. Ids: statements/11.
 
 **Test.** `SqlServerIT.aStatementThatWasPreparedUnderAutocommitRunsWithoutThatHeader`.
 
-**Still open.** The driver omits its credential from that call too, so a secured server refuses it. Only a handle that authenticated its bearer would help, and clients do not treat handles as secrets.
+**What that left.** The driver omits its credential from that call too. That has [its own fix](adbc-could-not-run-a-prepared-statement-with-security.md).

@@ -14,4 +14,4 @@ Found by independent tests of outside formats.
 
 **Cost.** About 20 bytes of each cut for an inner field of a column. A field that is added through the API is not tried first.
 
-**Afterwards.** A test of the fix found three guesses in it, which are now refusals. After an earlier release's attachment, a former name won over a present one (outside/62). Another field took the name of a dropped one (outside/61). An added field read a namesake in another case (outside/60). A field still takes a name that was freed in an earlier attached snapshot.
+**Afterwards.** A test of the fix found three guesses in it, which are now refusals. After an earlier release's attachment, a former name won over a present one (outside/62). Another field took the name of a dropped one (outside/61). An added field read a namesake in another case (outside/60). A field also [took a name that an earlier snapshot had freed](an-inner-field-took-a-name-that-an-earlier-snapshot-had-freed.md).

@@ -211,6 +211,14 @@ class GeneratedStatementsIT {
     }
 
     @Test
+    void aJsonNullIsNoValueOfANestedColumn() {
+        statements.execute(
+                "INSERT INTO n.t (l, p, s) SELECT j->'a', j->'a', j->'a' FROM (SELECT '{\"a\": null}'::json AS j)");
+
+        assertThat(query("SELECT s FROM n.t WHERE l IS NULL AND p IS NULL")).containsExactly("null");
+    }
+
+    @Test
     void aStarOfTheChangedTableHasItsColumnsAlone() throws SQLException {
         compare(FIRST_ROWS);
         for (String subquery : List.of(

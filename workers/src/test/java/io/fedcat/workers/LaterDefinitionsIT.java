@@ -108,7 +108,8 @@ class LaterDefinitionsIT extends OnOwnCatalog {
 
         assertThat(recovery.export(dir.resolve("named"), Set.of(lost[0])).missing())
                 .isEqualTo(3);
-        assertThatThrownBy(() -> recovery.export(dir.resolve("wrong"), Set.of(shipments.table().id())))
+        assertThatThrownBy(() -> recovery.export(
+                        dir.resolve("wrong"), Set.of(shipments.table().id())))
                 .hasMessageContaining("ids from before a restore");
     }
 

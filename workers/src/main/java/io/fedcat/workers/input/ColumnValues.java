@@ -3,6 +3,7 @@ package io.fedcat.workers.input;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.NestedType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.stores.row.NestedValues;
 import io.fedcat.stores.row.RowLength;
@@ -51,9 +52,15 @@ public final class ColumnValues {
         @Nullable Object[] row = new Object[columns.size()];
         for (int place = 0; place < row.length; place++) {
             Object value = values.get(place);
-            row[place] = value == null ? null : fit(value, columns.get(place));
+            Column column = columns.get(place);
+            row[place] = value == null || isJsonNull(value, column) ? null : fit(value, column);
         }
         return whole(row);
+    }
+
+    private static boolean isJsonNull(Object value, Column column) {
+        return column.type() instanceof NestedType
+                && "null".equals(value instanceof TypedValue typed ? typed.value() : value);
     }
 
     private List<@Nullable Object> whole(@Nullable Object[] row) {

@@ -78,7 +78,8 @@ public final class TableRecovery {
         try (KeptData data = KeptData.toRead(context, new TablesWithoutPlates(lostIds))) {
             if (!data.lostNamesakes().containsAll(lostIds)) {
                 throw new RecoveryRefusedException(
-                        "expected ids from before a restore, after which %s was created with a row or file store; found %s".formatted(context.table(), lostIds));
+                        "expected ids from before a restore, after which %s was created with a row or file store; found %s"
+                                .formatted(context.table(), lostIds));
             }
             return new Exporter(data, directory).write();
         } catch (MissingDataException e) {

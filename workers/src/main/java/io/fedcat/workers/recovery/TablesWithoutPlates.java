@@ -1,16 +1,13 @@
 package io.fedcat.workers.recovery;
 
-import io.fedcat.model.report.RestoreList.Restore;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.NamePlates.Plate;
 import io.fedcat.stores.Stores;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /**
  * Stands in for the {@link io.fedcat.stores.NamePlates} of lost tables that only releases below format level 14 have written.

@@ -20,12 +20,15 @@ import java.util.stream.Stream;
 final class InnerFields {
     private static final String ADVICE = "To go by the present names, give the column with --map";
 
+    /** Begins the noted name of a dropped field, so that no reader takes its values. */
+    private static final String DROPPED = "\6";
+
     private final ExistingField top;
     private final Function<ExistingField, Set<String>> earlierNames;
     private final Map<String, Integer> notes = new HashMap<>();
     private boolean renames;
 
-    /** The table's names for the fields that the owner has dropped since the earlier snapshot. */
+    /** The table's names for the fields that the owner has dropped. Those from before the earlier snapshot begin with {@link #DROPPED}. */
     private final Map<Integer, String> dropped = new HashMap<>();
 
     /** @param earlierNames those by which the table may have known a field so far */
@@ -137,7 +140,9 @@ final class InnerFields {
                                 .toList();
                 boolean isReplaced = best.size() == 1
                         && earlierNames.apply(best.get(0)).stream().noneMatch(wanted.name()::equalsIgnoreCase)
-                        && dropped.values().stream().anyMatch(wanted.name()::equalsIgnoreCase);
+                        && (wasDropped(wanted.name())
+                                || (wasDropped(DROPPED + wanted.name())
+                                        && !best.get(0).formerNames().isEmpty()));
                 if (isReplaced) {
                     throw new StoreException("%sfinds another field in place of the dropped '%s'. %s"
                             .formatted(where, wanted.name(), ADVICE));
@@ -154,8 +159,25 @@ final class InnerFields {
                 }
             }
         }
+        own.children().stream()
+                .map(NestedType.Child::name)
+                .filter(name -> !byName.containsKey(name))
+                .forEach(this::noteIfDropped);
         left.forEach(field -> byName.putIfAbsent(field.name(), field));
         return byName;
+    }
+
+    private boolean wasDropped(String name) {
+        return dropped.values().stream().anyMatch(name::equalsIgnoreCase);
+    }
+
+    /** The owner may give its name to another field in any later snapshot. */
+    private void noteIfDropped(String name) {
+        dropped.forEach((id, noted) -> {
+            if (noted.equalsIgnoreCase(name) || noted.equalsIgnoreCase(DROPPED + name)) {
+                notes.put(FieldNotes.keyOfName(id, DROPPED + name), top.id());
+            }
+        });
     }
 
     /** See {@link UnreadField}. No field of a table has a dot in its name. */

@@ -115,6 +115,37 @@ class AttachedFieldsTest {
     }
 
     @Test
+    void norDoesOneInALaterSnapshot() throws Exception {
+        create(
+                Types.StructType.of(text(3, "ship"), text(4, "port"), text(5, "quay")),
+                "struct<ship: string, port: string>");
+        append("{ship: 's', port: 'p', quay: 'q'}", "ship: 3, port: 4, quay: 5");
+        attach();
+        theirs.table().updateSchema().deleteColumn("route.port").commit();
+        attach();
+        assertThat(attach()).containsExactly("{ship=s, port=null}");
+        theirs.table().updateSchema().renameColumn("route.quay", "port").commit();
+
+        assertThatThrownBy(this::attach).hasMessageContainingAll("'port'", "--map");
+    }
+
+    @Test
+    void aFieldThatIsDroppedAndLaterAddedAgainIsFollowed() throws Exception {
+        create(ROUTE, "struct<ship: string, port: string>");
+        append("{ship: 's', port: 'dropped'}", "ship: 3, port: 4");
+        attach();
+        theirs.table().updateSchema().deleteColumn("route.port").commit();
+        attach();
+        theirs.table()
+                .updateSchema()
+                .addColumn("route", "port", Types.StringType.get())
+                .commit();
+        append("{ship: 't', port: 'new'}", "ship: 3, port: 5");
+
+        assertThat(attach()).containsExactly("{ship=s, port=null}", "{ship=t, port=new}");
+    }
+
+    @Test
     void anAddedFieldNeverReadsItsNamesakeInAnotherCase() throws Exception {
         create(Types.StructType.of(text(3, "ship"), text(4, "userid"), text(5, "other")), "struct<ship: string>");
         append("{ship: 's', userid: 'lower', other: 'camel'}", "ship: 3, userid: 4, other: 5");
