@@ -12,3 +12,16 @@ So the connector had the present guide's settings.
 | `DebeziumInAvroLongIT` | The same. |
 
 Neither Debezium test gets as far as its kills there.
+
+## The whole workload in Avro
+
+A second run compiled `DebeziumInAvroLongIT` against the jars of 30b91500, and it failed at the same step. A copy that counts the differences for a minute and then goes on gave these:
+
+| After | Rows in PostgreSQL | Missing | Extra | With other values |
+|---|---|---|---|---|
+| the snapshot | 62 | 0 | 0 | 0 |
+| the first changes | 57 | 20 | 0 | 2 |
+| a kill and `ALTER COLUMN` | 50 | 10 | 0 | 2 |
+| `TRUNCATE`, kills and added partitions | 23 | 2 | 19 | 3 |
+| a second snapshot | 23 | 1 | 19 | 3 |
+| the last changes | 30 | 9 | 16 | 3 |

@@ -14,6 +14,6 @@ and `TablesWithoutPlates` makes a plate of it. The export, the discard and the p
 **What cannot be known.** Until its first fold, that release wrote the name only into a log's hold, which has no table id. Tables share locations, so two lost tables of equal definitions leave the same stores whichever had which name.
 The operator therefore names the id, with `backup export --lost-id`, and an empty export says so. A discard takes no such id, since a wrong one would free another table's rows.
 
-**Test.** `LaterDefinitionsIT.aLaterTableWithoutNamePlatesIsFoundByItsSnapshotAndNotByAnotherTable` and `aLaterTableThatLeftNoNameIsExportedByItsId`.
+**Test.** `LaterDefinitionsIT.aLaterTableWithoutNamePlatesIsFoundByItsSnapshotAndNotByAnotherTable` and `aLaterTableThatLeftNoNameIsExportedByItsId`. Both fail without the fix. The case on 30b91500's own stores passes. S3 was not tried.
 
 **Cost.** For a table that is younger than the last restore, those commands and `bad-records` read one metadata file of each older table at the location. On S3 they list all of the location's files.

@@ -10,6 +10,6 @@ Found by an independent test of the operator's tools, at 30b91500.
 
 **Fix.** The fix of recovery/10 and 11 mended it, in 239479f3: the takeover notes where each row store's lanes ended, and `Histories` applies a death across a restore only below that.
 
-**Test.** `RestoredEditsIT.aRowStoresNewRowsAreNotTakenForTheLostOnesAtTheirPositions`.
+**Test.** `RestoredEditsIT.aRowStoresNewRowsAreNotTakenForTheLostOnesAtTheirPositions`. It fails if `Histories` takes a row store's origin for the same row in every history.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Found by an independent test of loads, ingests and statements at 96207ec5.
 **Test.** `harness/known-issues/inputs/62-an-earlier-client-overlooks-a-failed-ingest.py`.
 **Fix.** The traces are kept at the end of the note's `doubt`. The earlier release can parse that, and refuses a repeat.
 
-**Test.** `RepeatedInputsIT.aRefusedInputLeavesTheNoteOfAPausedIngestAloneAndAnEarlierReleaseCanReadIt`.
+**Test.** `RepeatedInputsIT.aRefusedInputLeavesTheNoteOfAPausedIngestAloneAndAnEarlierReleaseCanReadIt`. It fails if the note gets the key `traces` again.
 
 **Cost.** That release's refusal quotes the traces.
