@@ -14,4 +14,4 @@ Found by reading [the decision](../../decisions/a-delete-names-its-row.md), whic
 
 **Cost.** Two marks for each insert over a row whose delete is not in the same round.
 
-**What is open.** A hand-off or a rewrite between the two publishes leaves the dead row out. The key then keeps the passing row, and a bad record says so.
+**What is open.** A rewrite of its file between the two publishes leaves the dead row out. The key then keeps the passing row, and a bad record says so.
