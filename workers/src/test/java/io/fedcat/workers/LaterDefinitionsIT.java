@@ -27,14 +27,17 @@ import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
 import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.turn.NoticedChanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -385,6 +388,35 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         records.discard();
         assertThat(Volumes.filesIn(dir, "bad-records")).isEmpty();
         Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterTablesBadRecordIsListedOnceBesideThoseOfItsSuccessor(boolean isLogReplaced) throws IOException {
+        shipments.drop();
+        backUp();
+        createAndSetAside("not JSON");
+        restore();
+        if (isLogReplaced) {
+            Files.move(dir.resolve(LOG), dir.resolve("old-log"));
+        }
+        createAndSetAside("nor is this");
+        List<Long> positions = new ArrayList<>();
+
+        long count = new KeptBadRecords(shipments.context("operator"))
+                .forEach(record -> positions.add(record.origin().position()), unreadable -> {});
+
+        assertThat(positions).containsExactlyInAnyOrder(0L, isLogReplaced ? 0L : 1L);
+        assertThat(count).isEqualTo(2);
+    }
+
+    private void createAndSetAside(String record) {
+        shipments.commit(shipments.creation());
+        Sweep.run(shipments.context("operator"));
+        append(record);
+        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
     }
 
     private long schemaId() {

@@ -285,6 +285,54 @@ class RestoredEditsIT extends OnOwnCatalog {
         assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactlyInAnyOrder(1L, 2L, 3L, 3L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesARecordThatTheLostCatalogsLogHad(boolean isInQuarantine) {
+        useATableWithoutAKey();
+        backUp();
+        new Ingester(shipments.context("ingest"), LOG)
+                .write(List.of(
+                        Map.of("id", 1L, "status", "done", "weight", 1),
+                        Map.of("id", 2L, "status", "done", "weight", 1)));
+        update("done", 1);
+        insert("done", 2);
+        if (isInQuarantine) {
+            restore();
+        } else {
+            restoreAndCheck();
+        }
+
+        Exported exported = export();
+
+        assertThat(exported.rows("deleted")).extracting(row -> row.get("id")).containsExactly(1L);
+        assertThat(exported.rows("missing")).extracting(row -> row.get("id")).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void norDoesARowThatStandsForTheLostOneOfItsOwnOrigin() {
+        useATableWithoutAKey();
+        backUp();
+        insert("done", 1, 1);
+        restoreAndCheck();
+        insert("done", 1);
+
+        assertThat(export().counts().missing()).isOne();
+    }
+
+    @Test
+    void aRecordThatAnAbandonedRestoreIngestedStandsInForItsRow() {
+        useATableWithoutAKey();
+        shipments.ingest(LOG, 1);
+        backUp();
+        insert("done", 7);
+        restoreAndCheck();
+        assertThat(export().ingestInto(LOG).counts().missing()).isOne();
+        restore();
+        Exported.recovery(shipments).accept();
+
+        assertThat(export().counts().missing()).isZero();
+    }
+
     @Test
     void whatWasDiscardedIsNotMissingAgainAfterTheNextRestore() throws IOException {
         useATableWithoutAKey();

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -87,7 +88,7 @@ public final class KeptBadRecords {
         } catch (MissingDataException e) {
             onUnreadable.accept(e);
         }
-        DeadSet.Builder seen = new DeadSet.Builder();
+        SeenRecords seen = new SeenRecords(ambiguousOrigins());
         for (String name : names) {
             List<BadRecord> all;
             try {
@@ -103,7 +104,7 @@ public final class KeptBadRecords {
                             || wasLostByARestore(name, record.origin()))
                     .toList();
             for (BadRecord record : saved) {
-                if (seen.add(record.origin())) {
+                if (seen.add(record)) {
                     action.accept(record);
                 }
             }
@@ -113,26 +114,45 @@ public final class KeptBadRecords {
                 settled.add(() -> files.delete(name));
             }
         }
-        return seen.build().size()
-                + ofLostNamesakes.stream()
-                        .mapToLong(lost -> forEachOf(lost, action, onUnreadable))
-                        .sum();
+        ofLostNamesakes.forEach(lost -> forEachOf(lost, seen, action, onUnreadable));
+        return seen.count();
     }
 
-    private long forEachOf(
-            BadRecordFiles lost, Consumer<BadRecord> action, Consumer<MissingDataException> onUnreadable) {
-        DeadSet.Builder seen = new DeadSet.Builder();
+    /** Those that several records have. Before a restore, the name in one may have stood for another log. */
+    private DeadSet ambiguousOrigins() {
+        if (ofLostNamesakes.isEmpty() && names.stream().allMatch(name -> tokenOf(name) >= table.restoredAt())) {
+            return DeadSet.NONE;
+        }
+        DeadSet.Builder all = new DeadSet.Builder();
+        DeadSet.Builder repeated = new DeadSet.Builder();
+        BiConsumer<BadRecordFiles, String> count = (store, name) -> {
+            try {
+                store.read(name).stream()
+                        .map(BadRecord::origin)
+                        .filter(origin -> !all.add(origin))
+                        .forEach(repeated::add);
+            } catch (MissingDataException reportedWhenItIsListed) {
+                // None of its records is passed on.
+            }
+        };
+        names.forEach(name -> count.accept(files, name));
+        ofLostNamesakes.forEach(lost -> lost.names().forEach(name -> count.accept(lost, name)));
+        return repeated.build();
+    }
+
+    private void forEachOf(
+            BadRecordFiles lost,
+            SeenRecords seen,
+            Consumer<BadRecord> action,
+            Consumer<MissingDataException> onUnreadable) {
         for (String name : lost.names()) {
             try {
-                lost.read(name).stream()
-                        .filter(record -> seen.add(record.origin()))
-                        .forEach(action);
+                lost.read(name).stream().filter(seen::add).forEach(action);
                 settled.add(() -> lost.delete(name));
             } catch (MissingDataException e) {
                 onUnreadable.accept(e);
             }
         }
-        return seen.build().size();
     }
 
     /** Whether the record came after the backup that was restored, and the table will never meet it again. */

@@ -69,7 +69,10 @@ final class Comparison {
     private DeadSet ofLostNamesakes = DeadSet.NONE;
 
     private final SortedMap<String, String> unreadable = new TreeMap<>();
-    private final Set<String> discarded = new HashSet<>();
+    private final Set<String> discardedFiles = new HashSet<>();
+
+    /** By the id of the table. Only the present one has any. */
+    private final Map<Long, DiscardedRows> discardedRows = new HashMap<>();
 
     Comparison(KeptData data) {
         this.data = data;
@@ -127,7 +130,9 @@ final class Comparison {
 
     /** Whether a row that the table shows may be an equal kept one that was added again. Ask it once the rows are being passed on. */
     boolean mayRepeat(RowCopy shown, RowCopy kept) {
-        return shown.tableId() != kept.tableId() || !historiesOf(kept.tableId()).hadAlready(shown, kept.restoredAt());
+        Histories ofKept = historiesOf(kept.tableId());
+        return !ofKept.hasCopyOf(shown, kept.restoredAt())
+                && (shown.tableId() != kept.tableId() || !ofKept.hadAlready(shown, kept.restoredAt()));
     }
 
     /** Whether a kept row of an earlier catalog died, or may have, while the table is known to show its own rows. */
@@ -174,6 +179,10 @@ final class Comparison {
             DeadSet.Builder unfit = new DeadSet.Builder();
             readable.ifPresent(table -> addShown(table, dead, origins, copies, unfit));
             misfits = unfit.build().minus(ownDead);
+            if (readable.isPresent()) {
+                Table table = readable.get();
+                discardedRows.put(table.id(), new DiscardedRows(data.stores(), table, historiesOf(table.id())));
+            }
             List<RowCopy> group = new ArrayList<>();
             copies.forEachSorted(copy -> {
                 if (!group.isEmpty() && !group.get(0).group().equals(copy.group())) {
@@ -184,6 +193,11 @@ final class Comparison {
             });
             judge(group, found);
         }
+    }
+
+    /** Follows {@link #run}, so that no later one calls the same rows missing. */
+    void noteAsDiscarded() {
+        discardedRows.values().forEach(DiscardedRows::post);
     }
 
     private KeptRows collector(long tableId, List<Field> mapping, Spill copies, Sieve origins) {
@@ -222,7 +236,7 @@ final class Comparison {
 
             @Override
             public void wasDiscarded(String place) {
-                discarded.add(place);
+                discardedFiles.add(place);
             }
 
             @Override
@@ -279,7 +293,7 @@ final class Comparison {
         for (RowCopy copy : distinct) {
             if (shown.stream().noneMatch(row -> row.covers(copy))) {
                 boolean isOutdated = isInDoubt
-                        || discarded.contains(copy.place())
+                        || wasDiscarded(copy)
                         || misfits.contains(copy.origin())
                         || hasDied(copy) != Histories.Answer.NO
                         || newer.stream().anyMatch(row -> isSameRow(row, copy))
@@ -289,6 +303,26 @@ final class Comparison {
                         only(Kind.UNREAD, group).stream().reduce(copy, RowCopy::plus));
                 newer.add(copy);
             }
+        }
+        only(Kind.KEPT, group).forEach(copy -> remember(copy, shown));
+    }
+
+    private boolean wasDiscarded(RowCopy copy) {
+        DiscardedRows rows = discardedRows.get(copy.tableId());
+        return discardedFiles.contains(copy.place()) || (rows != null && rows.contains(copy));
+    }
+
+    /** @param shown the table's rows at the copy's origin */
+    private void remember(RowCopy copy, List<RowCopy> shown) {
+        DiscardedRows rows = discardedRows.get(copy.tableId());
+        if (rows != null && shown.isEmpty() && !ownDead.contains(copy.origin()) && !misfits.contains(copy.origin())) {
+            rows.add(copy);
+        }
+        // A log's record has no token, so nothing says which history had it.
+        if (copy.token() > 0) {
+            shown.stream()
+                    .filter(row -> row.covers(copy))
+                    .forEach(row -> historiesOf(copy.tableId()).addCopyOf(row, copy));
         }
     }
 

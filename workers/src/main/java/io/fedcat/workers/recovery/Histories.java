@@ -8,6 +8,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.dead.KeptDeaths;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.workers.origin.Origins;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,11 @@ final class Histories {
     private final Map<Long, KeptDeaths> deaths = new TreeMap<>();
     private final Map<Long, IssuedOrigins> beginnings = new HashMap<>();
 
+    private long quarantinedSince;
+
+    /** By history, the origins of the table's rows that have a living copy from it. */
+    private final Map<Long, Origins> copied = new HashMap<>();
+
     /** @param restores those that the catalog has come through */
     Histories(NavigableSet<Long> restores) {
         this.restores = restores;
@@ -62,7 +68,23 @@ final class Histories {
         presentLogs.putAll(IssuedOrigins.by(table).logs());
         if (isQuarantined) {
             beginnings.put(table.restoredAt(), IssuedOrigins.by(table));
+            quarantinedSince = table.restoredAt();
         }
+    }
+
+    /** Takes a kept copy that the table shows with the same origin and values. */
+    void addCopyOf(RowCopy shown, RowCopy copy) {
+        if (restores.higher(copy.restoredAt()) != null
+                && hasDied(copy) == Answer.NO
+                && (!copy.isOfAnEdit() || wasSaved(copy))) {
+            copied.computeIfAbsent(copy.restoredAt(), none -> new Origins()).add(shown.origin());
+        }
+    }
+
+    /** Whether a row that the table shows already stands for one that lived in this history. */
+    boolean hasCopyOf(RowCopy shown, long history) {
+        Origins origins = copied.get(history);
+        return origins != null && origins.contains(shown.origin());
     }
 
     /** Every origin that has died, or may have, in any history. */
@@ -130,10 +152,26 @@ final class Histories {
         List<Long> since = List.copyOf(restores.tailSet(history, false));
         return !since.isEmpty()
                 && share(shown.origin(), history, shown.restoredAt()) == Answer.YES
-                && since.stream()
-                        .allMatch(restore -> Optional.ofNullable(beginnings.get(restore))
-                                .filter(backup -> backup.showed(shown.origin()))
-                                .isPresent());
+                && (since.stream()
+                                .allMatch(restore -> Optional.ofNullable(beginnings.get(restore))
+                                        .filter(backup -> backup.showed(shown.origin()))
+                                        .isPresent())
+                        || (beginnings.keySet().containsAll(since) && wasProducedIn(history, shown.origin()))
+                        || diedIn(history, shown.origin()));
+    }
+
+    /** Or before it. The side branches count too, since one of them may have ingested the record from an export. */
+    private boolean wasProducedIn(long history, Origin origin) {
+        return beginnings.entrySet().stream()
+                .filter(later -> later.getKey() > history)
+                .allMatch(later -> later.getKey() == quarantinedSince
+                        ? later.getValue().published().containsKey(origin.source())
+                        : later.getValue().wasInItsLog(origin));
+    }
+
+    private boolean diedIn(long history, Origin origin) {
+        KeptDeaths some = deaths.get(history);
+        return some != null && some.saved().contains(origin);
     }
 
     private Answer cameThrough(Origin origin, long restore) {

@@ -21,6 +21,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.DiscardedRanges;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.NamePlates;
@@ -33,7 +34,6 @@ import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.collect.DiscardedRanges;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
@@ -396,8 +396,11 @@ final class KeptData implements AutoCloseable {
                 .orElse(List.of());
     }
 
-    /** @param compared what was {@linkplain #list listed} before the rows were read */
-    void discard(List<String> compared) {
+    /**
+     * @param compared what was {@linkplain #list listed} before the rows were read
+     * @param first is run before anything else is changed, unless the discard is refused
+     */
+    void discard(List<String> compared, Runnable first) {
         if (!list().equals(compared)) {
             throw new RecoveryRefusedException(
                     "nothing was discarded, because what is kept changed while its rows were counted. Run this again");
@@ -417,6 +420,7 @@ final class KeptData implements AutoCloseable {
                     "nothing was discarded, because a lost table of this name has bad records, which no export has. First run: fedcat bad-records %s --move-to FILE"
                             .formatted(name()));
         }
+        first.run();
         table.ifPresent(this::endLostHolds);
         boolean isSalvaged = keeping.stream().anyMatch(place -> place.store().isSalvaged());
         if (isSalvaged) {

@@ -123,15 +123,15 @@ public final class TableRecovery {
             List<String> kept = data.list();
             if (!kept.isEmpty()) {
                 data.table().ifPresent(this::requireReadable);
-                requireAgreed(data, agreed);
-                data.discard(kept);
+                Comparison comparison = new Comparison(data);
+                requireAgreed(comparison, agreed);
+                data.discard(kept, comparison::noteAsDiscarded);
             }
             return new Kept(kept, data.awaitsHorizon());
         }
     }
 
-    private void requireAgreed(KeptData data, GiveUp agreed) throws IOException {
-        Comparison comparison = new Comparison(data);
+    private void requireAgreed(Comparison comparison, GiveUp agreed) throws IOException {
         LongAdder rows = new LongAdder();
         try {
             comparison.run((verdict, copy) -> rows.increment());

@@ -12,6 +12,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.DiscardedRanges;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.IssuedOrigins;
@@ -34,6 +35,8 @@ public final class Quarantine {
     private final SortedSet<TableName> tables = new TreeSet<>();
 
     /** The restored catalog's first version. It is above each of the old one's tokens, and below each of its own. */
+    private final List<RestoreList.Restore> restores;
+
     private final long restoredAt;
 
     private final long backupVersion;
@@ -46,7 +49,8 @@ public final class Quarantine {
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
         this.settings = settings;
         this.catalog = catalog;
-        RestoreList.Restore last = first.restores().get(first.restores().size() - 1);
+        this.restores = first.restores();
+        RestoreList.Restore last = restores.get(restores.size() - 1);
         restoredAt = last.version();
         backupVersion = last.backupVersion();
         unnoticed = first.unnoticed();
@@ -194,6 +198,9 @@ public final class Quarantine {
                             .beginRestore(restoredAt, IssuedOrigins.by(table).withProduced(producedFor(stores, table)));
                 }
                 stores.takeOver(table, source, restoredAt);
+                if (holds(table.name()) && source.kind() == SourceKind.ROWS) {
+                    DiscardedRanges.carryOver(stores.rows(table, source), restores);
+                }
             } catch (StoreException e) {
                 failures.add(notTakenOver(source, e));
             }
@@ -201,12 +208,12 @@ public final class Quarantine {
         return failures;
     }
 
-    /** Only a keyed table may make other rows of the same records than the lost catalog did. */
+    /** No record below these repeats a row that the restore has lost. And a keyed table may make other rows of them than the lost catalog did. */
     private static Map<String, LaneVector> producedFor(Stores stores, Table table) {
         Map<String, LaneVector> ends = new TreeMap<>();
         for (Source log : table.sources()) {
             try {
-                if (table.keyed() && log.kind() == SourceKind.LOG) {
+                if (log.kind() == SourceKind.LOG) {
                     ends.put(log.name(), stores.log(table, log).ends(log.lanes().count()));
                 }
             } catch (StoreException reportedByItsOwnTakeover) {

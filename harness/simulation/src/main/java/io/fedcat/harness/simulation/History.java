@@ -4,6 +4,7 @@ import io.fedcat.harness.simulation.machine.Dice;
 import io.fedcat.harness.simulation.machine.Trace;
 import io.fedcat.harness.simulation.steps.Ending;
 import io.fedcat.harness.simulation.steps.Rebuilding;
+import io.fedcat.harness.simulation.steps.RebuildingWithoutAKey;
 import io.fedcat.harness.simulation.steps.Step;
 import io.fedcat.harness.simulation.steps.Unsalvageable;
 import io.fedcat.harness.simulation.world.World;
@@ -26,7 +27,9 @@ public final class History implements BiFunction<Long, Path, List<Object>> {
         Trace trace = new Trace();
         StringWriter failure = new StringWriter();
         try (World world = new World(seed, dir, trace)) {
-            if (Math.abs(seed) >= Rebuilding.FIRST_SEED) {
+            if (seed >= RebuildingWithoutAKey.FIRST_SEED) {
+                RebuildingWithoutAKey.play(world);
+            } else if (Math.abs(seed) >= Rebuilding.FIRST_SEED) {
                 Rebuilding.play(world);
             } else {
                 play(world);

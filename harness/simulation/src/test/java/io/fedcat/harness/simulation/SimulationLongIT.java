@@ -3,6 +3,7 @@ package io.fedcat.harness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.simulation.steps.Rebuilding;
+import io.fedcat.harness.simulation.steps.RebuildingWithoutAKey;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -84,9 +85,22 @@ class SimulationLongIT {
                         "hidden places that failed an export");
     }
 
-    private static void assertPasses(long seed) {
-        assertThat(Simulator.play(seed).failure())
+    @Test
+    void soItDoesTimeAfterTimeWithoutAKey() {
+        Set<String> reached = new TreeSet<>();
+        for (int number = 0; number < 12; number++) {
+            reached.addAll(assertPasses(RebuildingWithoutAKey.FIRST_SEED + number)
+                    .counts()
+                    .keySet());
+        }
+        assertThat(reached).contains("salvages", "restores that passed", "updates that left a row equal");
+    }
+
+    private static Result assertPasses(long seed) {
+        Result result = Simulator.play(seed);
+        assertThat(result.failure())
                 .as("harness/simulation/run --from %s --seeds 1 --trace", seed)
                 .isEmpty();
+        return result;
     }
 }

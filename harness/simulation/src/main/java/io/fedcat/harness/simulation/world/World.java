@@ -102,6 +102,21 @@ public final class World implements AutoCloseable {
         operate("table create -f " + definition).require("creating the table");
     }
 
+    /** Likewise, for a table without a key. The model cannot follow that, so the caller must judge what becomes of it. */
+    public void foundWithoutAKey() {
+        isModelled = false;
+        serve(MemoryCatalog.empty(retention));
+        Path definition = write("table.yaml", """
+                table: %1$s
+                columns: [{name: id, type: long}, {name: status, type: string}]
+                sources:
+                  - {name: log, kind: log, location: "%2$s/log", lanes: %3$s}
+                  - {name: rows, kind: rows, location: "%2$s/rows", lanes: %4$s}
+                  - {name: files, kind: files, location: "%2$s/files"}
+                """.formatted(TABLE, dir, dice.between(1, 3), dice.between(1, 2)));
+        operate("table create -f " + definition).require("creating the table");
+    }
+
     /** Negative seeds play a keyed table, which has no row store. */
     public boolean isKeyed() {
         return keyed;

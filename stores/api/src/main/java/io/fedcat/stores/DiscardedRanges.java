@@ -1,11 +1,12 @@
-package io.fedcat.workers.collect;
+package io.fedcat.stores;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.codec.Json;
-import io.fedcat.stores.RowStore;
+import io.fedcat.model.report.RestoreList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,12 +24,33 @@ public final class DiscardedRanges {
         }
     }
 
+    /**
+     * Notes those of the discards that a backup had behind it once more, for the restored table. It may have yet to move the rows of the others.
+     *
+     * @param restores those that the catalog has come through, oldest first
+     */
+    public static void carryOver(RowStore store, List<RestoreList.Restore> restores) {
+        long restoredAt = restores.get(restores.size() - 1).version();
+        List<LaneRange> carried = in(store, restoredAt);
+        note(
+                store,
+                restoredAt,
+                notedAt(store, version -> restores.stream().noneMatch(restore -> restore.hasLost(version))).stream()
+                        .filter(range -> !carried.contains(range))
+                        .distinct()
+                        .toList());
+    }
+
     /** @param since a version before which the same positions may have had other rows */
-    static List<LaneRange> in(RowStore store, long since) {
+    public static List<LaneRange> in(RowStore store, long since) {
+        return notedAt(store, version -> version >= since);
+    }
+
+    private static List<LaneRange> notedAt(RowStore store, LongPredicate version) {
         List<LaneRange> ranges = new ArrayList<>();
         store.noticeBoard().read().forEach((name, json) -> {
             Matcher parts = NAME.matcher(name);
-            if (parts.matches() && Long.parseLong(parts.group(1)) >= since) {
+            if (parts.matches() && version.test(Long.parseLong(parts.group(1)))) {
                 ranges.addAll(List.of(Json.readReply(json, LaneRange[].class)));
             }
         });

@@ -1,0 +1,111 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.workers.fixture.Exported;
+import io.fedcat.workers.fixture.OnOwnCatalog;
+import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.recovery.TableRecovery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Without a key, only a discard's own notes can tell that a row was ingested from an earlier export. */
+class DiscardedRowsIT extends OnOwnCatalog {
+    @BeforeEach
+    void dropTheKey() {
+        useATableWithoutAKey();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log, false", "rows, false", "log, true", "rows, true"})
+    void theNextSalvageMissesEachRowOnce(String source, boolean isRestoredBetween) throws IOException {
+        shipments.ingest(source, 2);
+        moveAndLoseAll(source);
+        Exported.afterSalvage(shipments, dir).ingestInto(source);
+        shipments.ingest(source, 2);
+        shipments.move(source, FILES);
+        discard();
+        if (isRestoredBetween) {
+            backUp();
+            restoreAndCheck();
+            discard();
+        }
+        moveAndLoseAll(source);
+
+        Exported second = Exported.afterSalvage(shipments, dir);
+
+        assertThat(idsIn(second, "missing")).containsExactlyInAnyOrder(0L, 1L, 2L, 3L);
+        assertThat(idsIn(second, "other")).containsExactlyInAnyOrder(0L, 1L);
+    }
+
+    @Test
+    void aRestoredTablesCollectorDoesNotKeepThemAgain() throws IOException {
+        shipments.ingest(ROWS, 2);
+        moveAndLoseAll(ROWS);
+        Exported.afterSalvage(shipments, dir).ingestInto(ROWS);
+        discard();
+        backUp();
+        restoreAndCheck();
+        discard();
+        backUp();
+
+        shipments.collect();
+
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+    }
+
+    @Test
+    void anotherRowThatARestoreGivesTheSameOriginIsMissing() throws IOException {
+        backUp();
+        shipments.ingest(ROWS, 8);
+        moveAndLoseAll(ROWS);
+        Exported.afterSalvage(shipments, dir);
+        discard();
+        restoreAndCheck();
+        discard();
+        shipments.ingest(ROWS, 8);
+        moveAndLoseAll(ROWS);
+
+        assertThat(Exported.afterSalvage(shipments, dir).counts().missing()).isEqualTo(8);
+    }
+
+    @Test
+    void aNoteThatWasCutShortIsPassedOver() throws IOException {
+        shipments.ingest(LOG, 2);
+        moveAndLoseAll(LOG);
+        Exported.afterSalvage(shipments, dir).ingestInto(LOG);
+        discard();
+        assertThat(Volumes.filesIn(dir, "places-discarded-"))
+                .isNotEmpty()
+                .allSatisfy(note -> Files.writeString(note, "{"));
+        moveAndLoseAll(LOG);
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing"))
+                .as("by the row store's note")
+                .containsExactlyInAnyOrder(0L, 1L);
+    }
+
+    private void moveAndLoseAll(String source) throws IOException {
+        shipments.move(source, FILES);
+        for (Path file : Volumes.filesIn(dir, "/data/.*parquet$")) {
+            Files.delete(file);
+        }
+    }
+
+    private void discard() throws IOException {
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(export().counts()));
+    }
+
+    private static List<Object> idsIn(Exported exported, String verdict) {
+        return exported.rows(verdict).stream().map(row -> row.get("id")).toList();
+    }
+}
