@@ -349,7 +349,7 @@ class RestoredEditsIT extends OnOwnCatalog {
     }
 
     @Test
-    void aDeletedRowThatIsLoadedAgainUnderAnotherOriginIsNamed() {
+    void aDeletedRowThatIsLoadedAgainUnderAnotherOriginIsNamed() throws IOException {
         backUp();
         insert("shifts the origins", 9);
         insert("loaded", 1, 2, 3);
@@ -361,6 +361,10 @@ class RestoredEditsIT extends OnOwnCatalog {
                 .as("the kept rows, and the table's own")
                 .extracting(row -> row.get("id"))
                 .containsExactlyInAnyOrder(1L, 2L, 3L, 2L);
+        assertThat(Exported.recovery(shipments)
+                        .discard(TableRecovery.GiveUp.allOf(export().counts()))
+                        .what())
+                .isNotEmpty();
     }
 
     @Test

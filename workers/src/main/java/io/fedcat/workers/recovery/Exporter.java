@@ -22,6 +22,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,18 +35,26 @@ import org.jspecify.annotations.Nullable;
 final class Exporter {
     private final KeptData data;
     private final Comparison comparison;
-    private final Path directory;
+
+    /** The places of the table's columns. */
+    private final List<Integer> all;
 
     /** See {@link Comparison#mayHaveLivedOn}. */
     private final Sieve livingKeys = new Sieve();
 
-    Exporter(KeptData data, Path directory) {
+    Exporter(KeptData data, Comparison comparison) {
         this.data = data;
-        this.comparison = new Comparison(data);
-        this.directory = directory;
+        this.comparison = comparison;
+        this.all = IntStream.range(
+                        0,
+                        data.table()
+                                .map(table -> table.schema().columns().size())
+                                .orElse(0))
+                .boxed()
+                .toList();
     }
 
-    Export write() throws IOException {
+    Export write(Path directory) throws IOException {
         if (!Disk.list(directory).isEmpty()) {
             throw new RecoveryRefusedException(
                     "expected %s to be new or empty, so that two exports are not mixed; found files in it"
@@ -57,31 +67,13 @@ final class Exporter {
                 Spill deleted = new Spill();
                 Spill died = new Spill()) {
             List<Integer> keys = comparison.columns().keys();
-            List<Integer> all = IntStream.range(
-                            0,
-                            data.table()
-                                    .map(table -> table.schema().columns().size())
-                                    .orElse(0))
-                    .boxed()
-                    .toList();
             // Without a key, only all of its values can show that a loaded row has been loaded again.
             List<Integer> compared = keys.isEmpty() ? all : keys;
-            Sieve diedValues = new Sieve();
-            Origins named = new Origins();
+            Revived revived = new Revived(died);
             Set<String> sources = data.knownSources();
             Sieve lackingKeys = new Sieve();
             comparison.run((verdict, copy) -> {
-                if (copy.kind() == RowCopy.Kind.SHOWN) {
-                    named.add(copy.origin());
-                } else if (!all.isEmpty()
-                        && copy.kind() == RowCopy.Kind.KEPT
-                        && copy.isOfAnEdit()
-                        && comparison.diedInALostHistory(copy)) {
-                    String values = keyOf(copy.values(), all);
-                    diedValues.add(values);
-                    died.add(copy.in(values));
-                }
-
+                revived.take(copy);
                 if (comparison.mayHaveLivedOn(copy.origin())) {
                     livingKeys.add(keyOf(copy.values(), keys));
                 }
@@ -115,39 +107,77 @@ final class Exporter {
                                 })
                                 .add(copy)));
             }
-            if (died.count() > 0) {
-                addShownKeys(data.table().orElseThrow(), all, diedValues, died);
-                addRevived(died, named, other);
-            }
+            revived.forEach(other::add);
             // The last to appear, since a script may ingest it without looking at the others.
-            long others = write(Verdict.OTHER, other);
-            long deletions = write(Verdict.DELETED, deleted);
-            return new Export(write(Verdict.MISSING, missing), others, deletions, comparison.unreadable());
+            long others = write(directory, Verdict.OTHER, other);
+            long deletions = write(directory, Verdict.DELETED, deleted);
+            return new Export(write(directory, Verdict.MISSING, missing), others, deletions, comparison.unreadable());
         }
     }
 
-    /**
-     * A load that is repeated brings back its rows that had been deleted or updated since, under any origins.
-     *
-     * @param died the dead rows of edits and the table's equal rows, grouped by their values
-     * @param named the table's rows that the export has already
-     */
-    private void addRevived(Spill died, Origins named, Spill into) throws IOException {
-        Deque<RowCopy> equals = new ArrayDeque<>();
-        died.forEachSorted(copy -> {
-            if (!equals.isEmpty() && !equals.getFirst().group().equals(copy.group())) {
-                equals.clear();
-            }
+    /** How many rows {@link #write} would give. */
+    long count() throws IOException {
+        LongAdder rows = new LongAdder();
+        try (Spill died = new Spill()) {
+            Revived revived = new Revived(died);
+            comparison.run((verdict, copy) -> {
+                revived.take(copy);
+                rows.increment();
+            });
+            revived.forEach(row -> rows.increment());
+        }
+        return rows.sum();
+    }
+
+    /** A load that is repeated brings back its rows that had been deleted or updated since, under any origins. */
+    private final class Revived {
+        /** The dead rows of edits and the table's equal rows, grouped by their values. */
+        private final Spill died;
+
+        private final Sieve diedValues = new Sieve();
+
+        /** The table's rows that the export has already. */
+        private final Origins named = new Origins();
+
+        Revived(Spill died) {
+            this.died = died;
+        }
+
+        /** Takes each row that the comparison finds. */
+        void take(RowCopy copy) {
             if (copy.kind() == RowCopy.Kind.SHOWN) {
-                equals.add(copy);
+                named.add(copy.origin());
+            } else if (!all.isEmpty()
+                    && copy.kind() == RowCopy.Kind.KEPT
+                    && copy.isOfAnEdit()
+                    && comparison.diedInALostHistory(copy)) {
+                String values = keyOf(copy.values(), all);
+                diedValues.add(values);
+                died.add(copy.in(values));
             }
-            while (copy.kind() == RowCopy.Kind.KEPT && !equals.isEmpty()) {
-                RowCopy shown = equals.remove();
-                if (shown.isOfAnEdit() && comparison.mayRepeat(shown, copy) && named.add(shown.origin())) {
-                    into.add(shown);
+        }
+
+        void forEach(Consumer<RowCopy> action) throws IOException {
+            if (died.count() == 0) {
+                return;
+            }
+            addShownKeys(data.table().orElseThrow(), all, diedValues, died);
+            Deque<RowCopy> equals = new ArrayDeque<>();
+            died.forEachSorted(copy -> {
+                if (!equals.isEmpty() && !equals.getFirst().group().equals(copy.group())) {
+                    equals.clear();
                 }
-            }
-        });
+                if (copy.kind() == RowCopy.Kind.SHOWN) {
+                    equals.add(copy);
+                }
+                while (copy.kind() == RowCopy.Kind.KEPT && !equals.isEmpty()) {
+                    RowCopy shown = equals.remove();
+                    if (shown.isOfAnEdit() && comparison.mayRepeat(shown, copy) && named.add(shown.origin())) {
+                        action.accept(shown);
+                    }
+                }
+            });
+        }
     }
 
     private void addShownKeys(Table table, List<Integer> keys, Sieve wanted, Spill into) {
@@ -184,7 +214,7 @@ final class Exporter {
     }
 
     /** A directory gets its name once it is whole, so that an export that was cut short cannot pass for a smaller one. */
-    private long write(Verdict verdict, Spill copies) throws IOException {
+    private long write(Path directory, Verdict verdict, Spill copies) throws IOException {
         String name = verdict.name().toLowerCase(Locale.ROOT);
         Path draft = Files.createDirectory(directory.resolve("unfinished-" + name));
         List<Integer> places = comparison.columns().exported();

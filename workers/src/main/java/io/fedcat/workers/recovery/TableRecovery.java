@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,7 @@ public final class TableRecovery {
                         "expected ids from before a restore, after which %s was created with a row or file store; found %s"
                                 .formatted(context.table(), lostIds));
             }
-            return new Exporter(data, directory).write();
+            return new Exporter(data, new Comparison(data)).write(directory);
         } catch (MissingDataException e) {
             throw unreadable("exported", String.valueOf(e.getMessage()));
         }
@@ -124,26 +123,26 @@ public final class TableRecovery {
             if (!kept.isEmpty()) {
                 data.table().ifPresent(this::requireReadable);
                 Comparison comparison = new Comparison(data);
-                requireAgreed(comparison, agreed);
+                requireAgreed(data, comparison, agreed);
                 data.discard(kept, comparison::noteAsDiscarded);
             }
             return new Kept(kept, data.awaitsHorizon());
         }
     }
 
-    private void requireAgreed(Comparison comparison, GiveUp agreed) throws IOException {
-        LongAdder rows = new LongAdder();
+    private void requireAgreed(KeptData data, Comparison comparison, GiveUp agreed) throws IOException {
+        long rows;
         try {
-            comparison.run((verdict, copy) -> rows.increment());
+            rows = new Exporter(data, comparison).count();
         } catch (MissingDataException e) {
             throw unreadable("discarded", String.valueOf(e.getMessage()));
         }
         List<String> reasons = new ArrayList<>();
-        if (rows.sum() != agreed.rows()) {
+        if (rows != agreed.rows()) {
             reasons.add(
                     ("%1$d kept rows are not in the table with the same origin and values, and may have been confirmed. To see them:"
                                     + " fedcat backup export %2$s DIR. Once you have all that you need of them, add: --give-up %1$d")
-                            .formatted(rows.sum(), context.table()));
+                            .formatted(rows, context.table()));
         }
         comparison.unreadable().forEach((name, why) -> {
             if (!agreed.unreadable().contains(name)) {
