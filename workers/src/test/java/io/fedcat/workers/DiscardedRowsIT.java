@@ -47,6 +47,25 @@ class DiscardedRowsIT extends OnOwnCatalog {
         assertThat(idsIn(second, "other")).containsExactlyInAnyOrder(0L, 1L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"log", "rows"})
+    void aRowIsMissingThoughALostCatalogsCopyOfItWasDiscarded(String source) throws IOException {
+        shipments.ingest(source, 2);
+        backUp();
+        shipments.move(source, FILES);
+        restoreAndCheck();
+        discard();
+        List<Path> discarded = dataFiles();
+        shipments.move(source, FILES);
+        for (Path file : dataFiles()) {
+            if (!discarded.contains(file)) {
+                Files.delete(file);
+            }
+        }
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactlyInAnyOrder(0L, 1L);
+    }
+
     @Test
     void aRestoredTablesCollectorDoesNotKeepThemAgain() throws IOException {
         shipments.ingest(ROWS, 2);
@@ -96,9 +115,13 @@ class DiscardedRowsIT extends OnOwnCatalog {
 
     private void moveAndLoseAll(String source) throws IOException {
         shipments.move(source, FILES);
-        for (Path file : Volumes.filesIn(dir, "/data/.*parquet$")) {
+        for (Path file : dataFiles()) {
             Files.delete(file);
         }
+    }
+
+    private List<Path> dataFiles() throws IOException {
+        return Volumes.filesIn(dir, "/data/.*parquet$");
     }
 
     private void discard() throws IOException {

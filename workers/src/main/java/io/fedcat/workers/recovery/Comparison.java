@@ -309,7 +309,8 @@ final class Comparison {
 
     private boolean wasDiscarded(RowCopy copy) {
         DiscardedRows rows = discardedRows.get(copy.tableId());
-        return discardedFiles.contains(copy.place()) || (rows != null && rows.contains(copy));
+        boolean isInADiscardedFile = discardedFiles.contains(copy.place());
+        return rows == null ? isInADiscardedFile : rows.contains(copy) || (isInADiscardedFile && !rows.tableHad(copy));
     }
 
     /** @param shown the table's rows at the copy's origin */

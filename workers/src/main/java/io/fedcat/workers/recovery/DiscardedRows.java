@@ -37,6 +37,7 @@ final class DiscardedRows {
 
     private final List<Board> boards;
     private final String prefix;
+    private final long restoredAt;
     private final IssuedOrigins issued;
     private final Histories histories;
     private final Map<Note, DeadSet> earlier = new HashMap<>();
@@ -51,6 +52,7 @@ final class DiscardedRows {
                 .map(source -> stores.open(table, source).noticeBoard())
                 .toList();
         this.prefix = Board.PLACES_PREFIX + "discarded-" + table.catalogId() + "-" + table.id() + "-";
+        this.restoredAt = table.restoredAt();
         this.issued = IssuedOrigins.by(table);
         this.histories = histories;
         for (Board board : boards) {
@@ -69,6 +71,12 @@ final class DiscardedRows {
                 .map(Map.Entry::getKey)
                 .filter(note -> log == null || log.equals(note.logs().getOrDefault(origin.source(), log)))
                 .anyMatch(note -> histories.share(origin, note.history(), copy.restoredAt()) == Histories.Answer.YES);
+    }
+
+    /** Whether the table has had this copy's row itself. To discard such a copy is not yet to give the row up. */
+    boolean tableHad(RowCopy copy) {
+        return issued.showed(copy.origin())
+                && histories.share(copy.origin(), restoredAt, copy.restoredAt()) != Histories.Answer.NO;
     }
 
     /** Takes a copy at whose origin the table has no row. If the table has yet to give that origin out, it will name another one. */
