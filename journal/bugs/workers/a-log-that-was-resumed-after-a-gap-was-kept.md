@@ -10,6 +10,7 @@ Found by an independent test of the stores.
 
 **Fix.** A table notes that position beside the log when it joins, and `table attach` does so before the catalog forgets it.
 If an earlier release did both, the catalog still has the sum of the source's first positions. The collector lets the missing records go if they are one run at the start of each lane, and give exactly that sum.
+That needs the attachments to be searched oldest first. Their order was at first that of a hash set, so the test failed now and then.
 
 **Test.** `StrandedHoldsIT.theRecordsBetweenALogsAttachmentsAreNotKeptAsUncopied`.
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands of a restored catalog know of the one that was backed up. */
@@ -54,8 +55,8 @@ class RestoredCatalogIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"log", "rows"})
-    void aLaterTableIsAlsoFoundBesideTheRestoredOnes(String kind) throws IOException {
+    @CsvSource({"log, old", "rows, new"})
+    void aLaterTableBesideTheRestoredOnesIsNamedAndNotGuessed(String kind, String named) throws IOException {
         String definition =
                 "{table: t.%1$s, columns: [{name: id, type: long}], sources: [{name: s, kind: %2$s, lanes: 1, location: %1$s/s}]}";
         Path earlier = Files.writeString(dir.resolve("earlier.yaml"), definition.formatted("earlier", kind));
@@ -73,10 +74,12 @@ class RestoredCatalogIT {
                 cluster("restored").restoring(dir.resolve("backup")).start()) {
             BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
 
-            table.run(create.formatted(later, dir.resolve("new"))).text();
+            table.run("table create -f", later)
+                    .assertFailed(ExitCode.REFUSED, dir.resolve("old").toString());
+            table.run(create.formatted(later, dir.resolve(named))).text();
 
             assertThat(table.run("table show TABLE --json").text())
-                    .contains(dir.resolve("old/t/s").toString());
+                    .contains(dir.resolve(named + "/t/s").toString());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.Blocking;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.change.SourceSpec;
@@ -69,7 +70,7 @@ public final class FormerStoreDirectories {
             return Optional.empty();
         }
         Stream<Path> formers = given != null
-                ? notedIn(given)
+                ? Stream.concat(Stream.of(given), notedIn(given))
                 : Blocking.await(catalog.cluster()
                                 .restores(null)
                                 .exceptionally(mayNotAsk -> new RestoreList(List.of(), List.of(), false, false)))
@@ -90,14 +91,23 @@ public final class FormerStoreDirectories {
                                     .normalize()
                                     .toString())))
                     .anyMatch(tenancy -> wasUsedBefore(tag.restoredAt(), stores, tenancy));
-            return formers.map(former -> former.toAbsolutePath().normalize())
+            Optional<Path> found = formers.map(former -> former.toAbsolutePath().normalize())
                     .filter(hadTheTable)
-                    .findFirst()
-                    .or(() -> aroundOtherTables(catalog, name)
-                            .filter(former -> relative.stream()
-                                    .allMatch(source -> isOwnOrAbsent(former.resolve(source.location()))))
-                            .filter(hadTheTable)
-                            .findFirst());
+                    .findFirst();
+            if (found.isEmpty() && given == null) {
+                // Such a place may be one that the table had left, or a living original's. Only the operator knows.
+                aroundOtherTables(catalog, name)
+                        .filter(former ->
+                                relative.stream().allMatch(source -> isOwnOrAbsent(former.resolve(source.location()))))
+                        .filter(hadTheTable)
+                        .findFirst()
+                        .ifPresent(former -> {
+                            throw ExitCode.REFUSED.failure(
+                                    "expected a --store-dir, since a table %s that the restore has lost had stores in %s. Name that directory to find its rows, or else another"
+                                            .formatted(name, former));
+                        });
+            }
+            return found;
         }
     }
 

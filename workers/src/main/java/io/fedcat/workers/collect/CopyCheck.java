@@ -30,6 +30,7 @@ import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -129,7 +130,17 @@ final class CopyCheck {
                 .filter(log -> table.find(log.source()).isEmpty())
                 .collect(Collectors.toSet());
         triedFormerLogs.retainAll(logs);
-        for (Retention.Departed log : logs) {
+        if (triedFormerLogs.containsAll(logs)) {
+            return;
+        }
+        // Of two attachments of one log, the later is searched from where the earlier one's search has ended.
+        List<String> oldestFirst = catalog.rowCounts().stream()
+                .flatMap(counts -> counts.formerSources().stream())
+                .map(FormerSource::name)
+                .toList();
+        for (Retention.Departed log : logs.stream()
+                .sorted(Comparator.comparing(former -> oldestFirst.indexOf(former.source())))
+                .toList()) {
             try {
                 // A log may have been detached because it is dead, and must not hold up every round.
                 if (triedFormerLogs.add(log)) {
