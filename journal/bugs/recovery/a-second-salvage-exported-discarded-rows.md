@@ -12,7 +12,7 @@ Date: 2027-01-09. Area: recovery. Status: fixed.
 
 **Not chosen.** The ranges that had moved by the discard, which row stores note already. They include the rows that the table still had, whose later loss must be `missing`.
 
-**What stays.** An earlier release's discard left only those ranges, or the same mark in a log as a collector does. So its rows can be missing once more.
+**What stays.** An earlier release's discard left only those ranges, or the same mark in a log as a collector does. So its rows can be missing once more, which is the open bug recovery/36. Not tried: a salvage could note which origins its own lost files held.
 
 **Test.** `DiscardedRowsIT`, and the simulation's seeds from 2000000 on.
 
