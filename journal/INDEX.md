@@ -277,6 +277,7 @@
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
 | [The promises, after signed caches and hand-overs](runs/the-promises-after-signed-caches-and-hand-overs.md) | 2027-01-09 | past |  |
+| [The tests of keyed tables, against 30b91500](runs/keyed-tests-against-30b91500.md) | 2027-01-09 | past |  |
 | [The tests that the export replaced](runs/tests-that-the-export-replaced.md) | 2027-01-09 | past |  |
 | [Trying to revive, lose or double a row](runs/trying-to-revive-lose-or-double-a-row.md) | 2027-01-09 | done |  |
 
@@ -375,13 +376,16 @@
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
+| [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | open | suspects/31 |
 | [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
 | [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40, keyed/40 |
+| [An earlier client lost a plain table's deletes](bugs/catalog/an-earlier-client-lost-a-plain-tables-deletes.md) | 2027-01-09 | fixed | catalog/03 |
 | [An old commit halted an upgraded voter](bugs/catalog/an-old-commit-halted-an-upgraded-voter.md) | 2027-01-09 | fixed | core/01 |
 | [An old plain key read as a format](bugs/catalog/an-old-plain-key-read-as-a-format.md) | 2027-01-09 | fixed | core/90 |
 | [Detached logs filled the voters' heaps](bugs/catalog/detached-logs-filled-the-voters-heaps.md) | 2027-01-09 | fixed | core/02 |
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
+| [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | open | suspects/32 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
 | [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |
@@ -464,6 +468,7 @@
 | [The SQL client did not try a server that was back](bugs/queries/the-sql-client-did-not-try-again.md) | 2027-01-08 | fixed |  |
 | [The SQL server grew by a gigabyte](bugs/queries/the-sql-server-grew-by-a-gigabyte.md) | 2027-01-08 | fixed |  |
 | [A DELETE inside a nested comment ran](bugs/queries/a-delete-inside-a-nested-comment-ran.md) | 2027-01-09 | fixed | statements/01 |
+| [A JSON null was refused for a nested column](bugs/queries/a-json-null-was-refused-for-a-nested-column.md) | 2027-01-09 | fixed |  |
 | [A busy front doubled rows that passed through the log](bugs/queries/a-busy-front-doubled-rows-that-passed-through-the-log.md) | 2027-01-09 | fixed |  |
 | [A busy front listed deleted files](bugs/queries/a-busy-front-listed-deleted-files.md) | 2027-01-09 | fixed | E15 |
 | [A dead row's inner field got Trino refused](bugs/queries/a-dead-rows-inner-field-refused-trino.md) | 2027-01-09 | fixed | engines/72 |
@@ -494,7 +499,7 @@
 | [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | fixed | rows/41 |
 | [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
 | [ADBC could not run a prepared statement with security](bugs/queries/adbc-could-not-run-a-prepared-statement-with-security.md) | 2027-01-09 | fixed | statements/97 |
-| [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | open | statements/11 |
+| [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | fixed | statements/11 |
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
 | [An absent column gets another field's statistics in the front](bugs/queries/an-absent-column-got-another-fields-statistics.md) | 2027-01-09 | fixed | engines/55 |
 | [An added list refused PyIceberg a table with a large cache](bugs/queries/an-added-list-refused-pyiceberg-a-large-cache.md) | 2027-01-09 | fixed |  |
@@ -530,6 +535,7 @@
 | [The front's copy made an added list empty in PyIceberg](bugs/queries/a-copy-made-an-added-list-empty.md) | 2027-01-09 | fixed |  |
 | [The plugins failed on attached codecs](bugs/queries/the-plugins-failed-on-attached-codecs.md) | 2027-01-09 | fixed | engines/50 |
 | [The word "from" split a batch](bugs/queries/the-word-from-split-a-batch.md) | 2027-01-09 | fixed | statements/09 |
+| [Three more forms lost JSON's escapes](bugs/queries/three-forms-lost-json-escapes.md) | 2027-01-09 | fixed | clients/02, clients/04 |
 | [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | fixed | engines/59 |
 | [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
 | [Verify fails a log that returns past its discarded records](bugs/queries/verify-fails-a-log-that-returns-past-its-discard.md) | 2027-01-09 | open | engines/81 |
@@ -635,23 +641,31 @@
 | [A change after the last backup of format 8 was lost](bugs/recovery/a-change-after-the-last-backup-of-format-8-was-lost.md) | 2027-01-09 | fixed | core/08, K5 |
 | [A change of the definition hid a forgotten relocation](bugs/recovery/a-change-of-definition-hid-a-forgotten-relocation.md) | 2027-01-09 | fixed | recovery/85 |
 | [A collector keeps what a salvage has discarded](bugs/recovery/a-collector-keeps-what-a-salvage-has-discarded.md) | 2027-01-09 | fixed | recovery/87 |
-| [A collector trimmed a table that had just arrived](bugs/recovery/a-collector-trimmed-a-table-that-had-just-arrived.md) | 2027-01-09 | fixed |  |
+| [A collector trimmed a table that had just arrived](bugs/recovery/a-collector-trimmed-a-table-that-had-just-arrived.md) | 2027-01-09 | fixed | operator/01 |
 | [A damaged file of graves stopped a table despite its twin](bugs/recovery/a-damaged-file-of-graves-stopped-a-table-despite-its-twin.md) | 2027-01-09 | fixed | keyed/37 |
 | [A detached log is compared under the wrong keys](bugs/recovery/a-detached-log-is-compared-under-the-wrong-keys.md) | 2027-01-09 | fixed | recovery/72 |
 | [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
+| [A discard left a lost table's files at a former location](bugs/recovery/a-discard-left-a-lost-tables-files-at-a-former-location.md) | 2027-01-09 | fixed | operator/06 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
+| [A discard refused the export's number](bugs/recovery/a-discard-refused-the-exports-number.md) | 2027-01-09 | fixed |  |
+| [A discarded copy hid a later loss](bugs/recovery/a-discarded-copy-hid-a-later-loss.md) | 2027-01-09 | fixed |  |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
 | [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | fixed | leads/68 |
 | [A field that a salvage had forgotten read as null under a later backup](bugs/recovery/a-field-that-a-salvage-forgot-read-as-null.md) | 2027-01-09 | fixed | simulation/2 |
 | [A first backup with `--copy` made no notices necessary](bugs/recovery/a-casual-copy-made-no-notices-necessary.md) | 2027-01-09 | fixed | recovery/18 |
 | [A former location was never freed after a restore](bugs/recovery/a-former-location-was-never-freed-after-a-restore.md) | 2027-01-09 | fixed | recovery/21 |
 | [A keyed table dropped the export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | fixed | recovery/61 |
-| [A later table with relative locations is in no export](bugs/recovery/a-later-table-with-relative-locations-is-in-no-export.md) | 2027-01-09 | fixed | recovery/98 |
+| [A later record stood in for its own update](bugs/recovery/a-later-record-stood-in-for-its-own-update.md) | 2027-01-09 | fixed |  |
+| [A later table with relative locations is in no export](bugs/recovery/a-later-table-with-relative-locations-is-in-no-export.md) | 2027-01-09 | fixed | recovery/98, operator/31, operator/32 |
+| [A later table's bad record was listed twice](bugs/recovery/a-later-tables-bad-record-was-listed-twice.md) | 2027-01-09 | fixed |  |
+| [A log was kept anew after its discard](bugs/recovery/a-log-was-kept-anew-after-its-discard.md) | 2027-01-09 | fixed | operator/05 |
+| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | open | leads/40 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
 | [A purge ends while the former metadata is needed](bugs/recovery/a-purge-ends-while-the-former-metadata-is-needed.md) | 2027-01-09 | fixed | recovery/73 |
 | [A purge passed a kept file that had the row](bugs/recovery/a-purge-passed-a-kept-file.md) | 2027-01-09 | fixed | recovery/44 |
 | [A purge passed rows that a restore kept](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | fixed | recovery/65 |
 | [A purge passes a lost table's kept files](bugs/recovery/a-purge-passes-a-lost-tables-kept-files.md) | 2027-01-09 | fixed | recovery/95 |
+| [A relocated later table was in no export](bugs/recovery/a-relocated-later-table-was-in-no-export.md) | 2027-01-09 | fixed | operator/08 |
 | [A relocated log is kept for a corrected row](bugs/recovery/a-relocated-log-is-kept-for-a-corrected-row.md) | 2027-01-09 | fixed | recovery/71 |
 | [A relocation leaves a lost table's rows behind](bugs/recovery/a-relocation-leaves-a-lost-tables-rows-behind.md) | 2027-01-09 | fixed | recovery/97 |
 | [A relocation left a hold on a shared log](bugs/recovery/a-relocation-leaves-a-hold-on-a-shared-log.md) | 2027-01-09 | fixed | leads/65 |
@@ -662,15 +676,19 @@
 | [A repeated ingest doubles rows after a restore](bugs/recovery/a-repeated-ingest-doubles-rows-after-a-restore.md) | 2027-01-09 | fixed | leads/62 |
 | [A repeated load revives a deleted row unnoticed](bugs/recovery/a-repeated-load-revives-a-deleted-row-unnoticed.md) | 2027-01-09 | fixed | recovery/99 |
 | [A repeated relocation put confirmed deletions in doubt](bugs/recovery/a-repeated-relocation-put-deletions-in-doubt.md) | 2027-01-09 | fixed | recovery/46 |
+| [A restore kept what a salvage had discarded](bugs/recovery/a-restore-kept-what-a-salvage-had-discarded.md) | 2027-01-09 | fixed |  |
 | [A restored copy shut out an idle catalog](bugs/recovery/a-restored-copy-shut-out-an-idle-catalog.md) | 2027-01-09 | fixed | recovery/35, K42 |
+| [A restored table's log could not be relocated](bugs/recovery/a-restored-tables-log-could-not-be-relocated.md) | 2027-01-09 | fixed | operator/30 |
 | [A salvage gives up rows that the cache still has](bugs/recovery/salvage-gives-up-rows-that-the-cache-still-has.md) | 2027-01-09 | fixed | leads/60 |
 | [A salvage passes over rows cached before a widening](bugs/recovery/a-salvage-passes-over-rows-cached-before-a-widening.md) | 2027-01-09 | fixed | recovery/75 |
 | [A salvage stopped the loads of a table without a log](bugs/recovery/a-salvage-stops-the-loads-of-a-table-without-a-log.md) | 2027-01-09 | fixed | recovery/94 |
 | [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
 | [A second change of schema makes sound copies seem altered](bugs/recovery/a-second-change-of-schema-makes-sound-copies-seem-altered.md) | 2027-01-09 | fixed | recovery/70 |
 | [A second restore exports discarded rows again](bugs/recovery/a-second-restore-exports-discarded-rows-again.md) | 2027-01-09 | fixed | recovery/96 |
+| [A second salvage exported discarded rows again](bugs/recovery/a-second-salvage-exported-discarded-rows.md) | 2027-01-09 | fixed |  |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
 | [A table that a restore lost held its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | fixed | leads/64 |
+| [A table that an earlier release created after its backup was in no export](bugs/recovery/a-later-table-of-an-earlier-release-is-in-no-export.md) | 2027-01-09 | fixed |  |
 | [After a salvage, a repeated load added nothing](bugs/recovery/a-load-after-a-salvage-was-skipped.md) | 2027-01-09 | fixed | recovery/22 |
 | [After a salvage, the export offered records that the table never had](bugs/recovery/export-calls-records-missing-that-the-table-never-had.md) | 2027-01-09 | fixed | recovery/66 |
 | [An earlier client that moved bad records left their receipts behind](bugs/recovery/an-earlier-client-left-receipts-behind.md) | 2027-01-09 | fixed | recovery/40 |
@@ -684,7 +702,7 @@
 | [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
-| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33, operator/33 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
@@ -822,8 +840,8 @@
 | [A default that stood for a null was stored](bugs/stores/a-default-that-stood-for-a-null-was-stored.md) | 2027-01-09 | open | keyed/83, keyed/84 |
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
 | [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
-| [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | open | K15, outside/19 |
-| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70 |
+| [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | fixed | K15, outside/19 |
+| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70, outside/32 |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
@@ -848,6 +866,7 @@
 | [An attached decimal in split bytes failed every query](bugs/stores/an-attached-decimal-in-split-bytes-failed.md) | 2027-01-09 | fixed | again/04, K46 |
 | [An attached table's deleted row came back](bugs/stores/an-owners-deleted-row-came-back.md) | 2027-01-09 | fixed | outside/01 |
 | [An ingested null read as a field of another column](bugs/stores/an-ingested-null-read-as-a-field-of-another-column.md) | 2027-01-09 | fixed | inputs/53 |
+| [An inner field took a name that an earlier snapshot had freed](bugs/stores/an-inner-field-took-a-name-that-an-earlier-snapshot-had-freed.md) | 2027-01-09 | fixed |  |
 | [An optional Protobuf field read as its declared default](bugs/stores/an-unsent-protobuf-field-read-as-its-default.md) | 2027-01-09 | fixed | outside/54 |
 | [An upgrade turned an inner field into a retired one](bugs/stores/an-upgrade-turned-an-inner-field-into-a-retired-one.md) | 2027-01-09 | fixed | outside/62 |
 | [Another inner field took a dropped one's place](bugs/stores/another-inner-field-took-a-dropped-ones-place.md) | 2027-01-09 | fixed | outside/61 |
@@ -937,13 +956,14 @@
 | [A change of key across two rounds lost a long array](bugs/workers/a-change-of-key-across-two-rounds-lost-a-long-array.md) | 2027-01-09 | fixed |  |
 | [A change of key stores the placeholder](bugs/workers/a-change-of-key-stored-the-placeholder.md) | 2027-01-09 | fixed | keyed/61 |
 | [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
+| [A collected cut was reported as missing data](bugs/workers/a-collected-cut-was-reported-as-missing-data.md) | 2027-01-09 | fixed |  |
 | [A collector freed deleted rows before it had noted its search](bugs/workers/a-collector-freed-deleted-rows-before-its-proof-was-saved.md) | 2027-01-09 | fixed | faults/05 |
 | [A collector freed the right copy of altered rows](bugs/workers/a-collector-freed-the-right-copy-of-altered-rows.md) | 2027-01-09 | fixed | recovery/37 |
 | [A collector with a list of locations trimmed the records of a table that the list left out](bugs/workers/a-collector-passed-over-a-real-reader-of-its-log.md) | 2027-01-09 | fixed | K1 |
 | [A column's default keeps a deleted row](bugs/workers/a-column-default-kept-a-deleted-row.md) | 2027-01-09 | fixed | keyed/63 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
 | [A damaged record stops every lane of a keyed table](bugs/workers/a-damaged-record-stopped-every-lane-of-a-keyed-table.md) | 2027-01-09 | fixed | keyed/64 |
-| [A deferrable key's row was lost to the rule for defaults](bugs/workers/a-deferred-keys-row-was-taken-for-a-default.md) | 2027-01-09 | fixed |  |
+| [A deferrable key's row was lost to the rule for defaults](bugs/workers/a-deferred-keys-row-was-taken-for-a-default.md) | 2027-01-09 | fixed | clients/01 |
 | [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
 | [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
@@ -964,6 +984,7 @@
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
 | [A mended record replaced a newer one of another lane](bugs/workers/a-mended-record-replaced-a-newer-one.md) | 2027-01-09 | fixed |  |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
+| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | open | keyed/41 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
 | [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
@@ -977,14 +998,21 @@
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
+| [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | open | catalog/02, keyed/43 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
+| [A second download of a loaded file was refused](bugs/workers/a-second-download-was-refused.md) | 2027-01-09 | fixed | inputs/08 |
+| [A short array of a wide row turned null](bugs/workers/a-short-array-of-a-wide-row-turned-null.md) | 2027-01-09 | fixed |  |
+| [A skipped copy counted as loaded](bugs/workers/a-skipped-copy-counted-as-loaded.md) | 2027-01-09 | fixed | clients/03 |
 | [A skipped copy makes the table forget the original](bugs/workers/a-skipped-copy-makes-the-table-forget-the-original.md) | 2027-01-09 | fixed | inputs/61 |
+| [A slow broker delays a takeover](bugs/workers/a-slow-broker-delays-a-takeover.md) | 2027-01-09 | open | suspects/50 |
 | [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | fixed | rows/42 |
+| [A slow store was taken for a hung one](bugs/workers/a-slow-store-was-taken-for-a-hung-one.md) | 2027-01-09 | fixed | P51 |
 | [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | fixed | rows/49 |
 | [A snapshot mended no row that was completed before the upgrade](bugs/workers/a-snapshot-mended-no-row-that-was-completed-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/39 |
 | [A source's text was taken for Debezium's placeholder](bugs/workers/a-text-was-taken-for-the-placeholder.md) | 2027-01-09 | fixed | keyed/82 |
 | [A spaced CSV file was doubled across the upgrade](bugs/workers/a-spaced-csv-is-doubled-across-the-upgrade.md) | 2027-01-09 | fixed | inputs/43 |
+| [A stall of the catalog refused a meant repeat](bugs/workers/a-stall-refused-a-meant-repeat.md) | 2027-01-09 | fixed |  |
 | [A stopped lane's backlog starved the other lanes](bugs/workers/a-stopped-lanes-backlog-starved-the-others.md) | 2027-01-09 | fixed | keyed/32 |
 | [A stopped lane's older record replaced a newer one](bugs/workers/a-stopped-lanes-older-record-won.md) | 2027-01-09 | fixed | keyed/81 |
 | [A struct's field in another case became null](bugs/workers/a-structs-field-in-another-case-became-null.md) | 2027-01-09 | fixed | inputs/01, inputs/26 |
@@ -992,14 +1020,18 @@
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
+| [A truncation left other lanes' rows of its own order](bugs/workers/a-truncation-left-rows-of-its-own-order.md) | 2027-01-09 | fixed |  |
 | [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
+| [An earlier client's refused load is not told to upgrade](bugs/workers/an-earlier-clients-load-is-not-told-to-upgrade.md) | 2027-01-09 | open | leads/41 |
+| [An ingest advised skipping other files' rows](bugs/workers/an-ingest-advised-skipping-other-files-rows.md) | 2027-01-09 | fixed |  |
 | [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
 | [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
 | [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
+| [An ingest that is killed as it exits counts as a success](bugs/workers/an-ingest-that-is-killed-as-it-exits.md) | 2027-01-09 | open | catalog/06 |
 | [An input without a name was refused](bugs/workers/an-input-without-a-name-was-refused.md) | 2027-01-09 | fixed | inputs/31 |
 | [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
-| [An overlap between two traces doubles rows](bugs/workers/an-overlap-between-two-traces-doubles-rows.md) | 2027-01-09 | open | inputs/78 |
+| [An overlap between two traces doubles rows](bugs/workers/an-overlap-between-two-traces-doubles-rows.md) | 2027-01-09 | fixed | inputs/78 |
 | [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | fixed | rows/46 |
 | [Bad records were published dead after their upload had failed](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | fixed | faults/45 |
 | [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
@@ -1009,6 +1041,8 @@
 | [Dropped columns starved a statement](bugs/workers/dropped-columns-starved-a-statement.md) | 2027-01-09 | fixed | rows/97 |
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
+| [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
+| [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | open | catalog/04, keyed/44 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
 | [One equal row ends another job's live ingest](bugs/workers/one-equal-row-ends-another-jobs-live-ingest.md) | 2027-01-09 | fixed | inputs/63 |
