@@ -10,9 +10,9 @@ Found by a review of the limits.
 
 **Fix.** An attachment reads each data or delete file whose pages have no CRC, and puts its CRC-32C into the snapshot's pointer. A table need not have a store that fedcat may write, so there is no other place.
 To bound the pointer, files fall into 2,048 groups with one sum each. A process reads a file's whole group before it first uses the file, and from then on checks each part that it reads. A follower reads only the files that came or went.
-If a file that went has expired already, the rest of its group counts as first seen then. Earlier releases pass over the sums.
+If a file that went has expired already, the rest of its group counts as first seen then. So do all files if the attached snapshot has: at first the follower stopped there for good, as an independent test found. Earlier releases pass over the sums.
 
 **Test.** `AttachedTableIT.aFlippedBitInAPageWithoutACrcFailsTheQueryUntilItIsRestored`.
 
 **Cost.** By count, 12 bytes of each cut for each such file, up to 24 KiB. Such files are read whole by the attachment, and once by each reader, with one other for each 2,048 that the table has. `--no-checksums` spares that.
-A damaged file fails the others of its group too. A snapshot that an earlier release attached or followed has no sums until it is attached again: taking them unasked could stop the follower of a large lake for hours.
+A damaged file fails the others of its group too. A snapshot that an earlier release attached or followed has no sums until it is attached again: taking them unasked could stop the follower of a large lake for hours. That is open, as `outside/33`.

@@ -1,6 +1,6 @@
 # A followed table repeated rows of the log
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: K16, outside/70, outside/32.
+Date: 2027-01-09. Area: stores. Status: open. Ids: K16, outside/70.
 
 Found by an earlier check of the promises.
 
@@ -8,15 +8,12 @@ Found by an earlier check of the promises.
 
 **Cause.** Only the first attachment compared keys.
 
-**Fix.** The follower compares the keys of each snapshot's new files with the other sources, within those files' bounds, and keeps the last snapshot if any is shared. That mends a lake that lags its topic.
+**What was tried.** The follower compares the keys of each snapshot's new files with the other sources, within those files' bounds, and keeps the last snapshot if any is shared. That mends a lake that lags its topic. A row that reaches the log or the row store after the lake still shows twice: publishers would have to search the lake for each record. So it does in a table that an earlier release attached, until it is attached again, since nothing says whether that had `--no-check`.
 
-For a row that comes after the lake's, ingests and publishers look each new row up in the attached files whose bounds admit it. Keys need not be unique, and a later event under an old key is ordinary, so a row is the same only if all the values agree that the lake has.
-An ingest refuses it. A publisher treats it as a bad record: it sets it aside if the log says so, and otherwise publishes nothing and says why. Without a key, equal rows may be meant, and nothing is compared.
+A second attempt is in 9068b727, and was taken out again. In a table with a key, ingests and publishers looked each new row up in the attached files whose bounds admit it. An ingest refused an equal row, and a publisher stopped at it or set it aside.
+An independent test found that a hung lake then stopped the publisher, and that a row which differed only in an added column was taken for the lake's. Both are worse than the bug.
+Another attempt needs a deadline for the lake, beyond which rows would pass unchecked, and must count absent columns as null. Loads and `INSERT` were not covered.
 
-**Test.** `AttachedTableIT.aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog` and `aRowOfTheAttachedTableDoesNotEnterAgain`.
+**Test.** `AttachedTableIT.aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog`.
 
-**Cost.** Each snapshot reads the other sources' keys within the new files' bounds. A publisher of such a table reads and decodes every record once more, and hashes each file that may have one, which takes 8 bytes a row. Neither was timed.
-A table that an earlier release attached without `--follow` is not compared until it is attached again, since nothing says whether that had `--no-check`.
-
-**Still open,** as `outside/32`. A load and an `INSERT` compare nothing. Nor does a writer that cannot read the lake, which says so: otherwise an expired snapshot, or a producer without the lake's credentials, would stop all new rows.
-By reading the code, a row also passes if it is appended and published between an attachment's comparison and its commit.
+**Cost.** Each snapshot reads the other sources' keys within the new files' bounds. With random keys, or none, that is all of their rows.

@@ -1,6 +1,6 @@
 # An ingest that is killed as it exits counts as a success
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: catalog/06.
+Date: 2027-01-09. Area: workers. Status: open. Ids: catalog/06, inputs/34.
 
 Found by an independent test of the catalog at 59b5f621.
 
@@ -8,6 +8,6 @@ Found by an independent test of the catalog at 59b5f621.
 
 **Cause.** After exit code 0 the same command must write its input again, and after a kill it must not.
 
-**Why no fix is possible.** Take a run's last message. A process that exits after it and one that is killed after it leave the catalog and the stores alike, so the next run cannot treat them differently.
+**No fix was tried.** Take a run's last message. A process that exits after it and one that is killed after it leave the catalog and the stores alike, so the next run cannot treat them differently.
 To wait less for the last reply would shorten the time in which this can happen. But a removal that is then lost has the next equal input skipped, which is a loss. To remember finished names would skip it always.
 So the line `Ingested` marks the success: it is written before the note goes, and a run that could not write it keeps its note.

@@ -157,6 +157,7 @@ class AttachedTableIT extends OnOneNode {
 
             run(follow + " --no-check").text();
             IcebergTables.append(home, theirs, 4, "Aden");
+            theirs.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
             follower.round();
             assertThat(ids()).isEqualTo("1 2 3 4 4 4");
         } finally {
@@ -474,29 +475,6 @@ class AttachedTableIT extends OnOneNode {
 
         run("sql --csv", "SELECT port FROM port.calls").assertFailed(ExitCode.FAILED, "history");
         run("verify", CALLS).assertFailed(ExitCode.FAILED, "faults");
-    }
-
-    @Test
-    void aRowOfTheAttachedTableDoesNotEnterAgain() throws IOException, SQLException {
-        IcebergTables.append(home, theirs, 3, "Tema");
-        attach("--replace --accept-other-rows").text();
-        String same = "{\"id\": 3, \"port\": \"Tema\"}";
-        run("ingest", CALLS, Files.writeString(home.resolve("same.jsonl"), same))
-                .assertFailed(ExitCode.FAILED, "would show twice");
-        ingest(3);
-        io.fedcat.model.table.Table ours =
-                client.cut(TableName.parse(CALLS)).join().table();
-        try (Stores stores = new Stores()) {
-            stores.log(ours, ours.source("log"))
-                    .append(0, List.of(same.getBytes(UTF_8), "{\"id\": 4}".getBytes(UTF_8)));
-        }
-
-        run("publisher --once", CALLS).assertFailed(ExitCode.FAILED, "position 1 of lane 0 would show twice");
-        run("bad-records --set-aside", CALLS).text();
-        run("publisher --once", CALLS).text();
-
-        assertThat(ids()).isEqualTo("1 2 3 3 4");
-        assertThat(run("bad-records", CALLS).text()).contains("this very row");
     }
 
     @Test

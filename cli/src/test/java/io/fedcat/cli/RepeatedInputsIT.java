@@ -432,7 +432,8 @@ class RepeatedInputsIT extends LoadedTables {
         assertThat(notes).hasSize(2);
         assertThat(new ObjectMapper().readTree(notes.get(0)).fieldNames())
                 .toIterable()
-                .containsExactly("beginning", "target", "done");
+                .containsExactly("beginning", "target", "done", "doubt");
+        assertThat(notes.get(0)).contains("Upgrade this client", "Its traces are");
     }
 
     private Path large(String name, int first, int last, String codec) throws SQLException {

@@ -113,7 +113,7 @@ final class IcebergAttachment {
     AttachSource change(Table table, ExistingTable existing, Consumer<String> note) {
         requireOwnLocations(table, existing);
         SourceSpec spec = new ColumnMatcher(
-                        (follow || takesNotes) && !skipCheck ? existing.comparingKeys() : existing,
+                        follow && !skipCheck ? existing.comparingKeys() : existing,
                         table,
                         ColumnOptions.required("--map", fields),
                         absent)

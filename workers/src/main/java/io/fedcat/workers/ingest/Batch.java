@@ -1,9 +1,7 @@
 package io.fedcat.workers.ingest;
 
-import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Schema;
-import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.RowHash;
 import io.fedcat.stores.row.Values;
@@ -36,25 +34,6 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
         ColumnValues values = new ColumnValues(schema);
         for (int i = 0; i < rows.size(); i++) {
             fit(i, values);
-        }
-    }
-
-    /** Checks that no row is one that an attached table shows. */
-    void requireNoneOf(AttachedRows attached, Table table) {
-        if (!AttachedRows.areComparedIn(table)) {
-            return;
-        }
-        ColumnValues values = new ColumnValues(table.schema());
-        int first = attached.among(
-                        table,
-                        IntStream.range(0, rows.size())
-                                .mapToObj(row -> fit(row, values))
-                                .toList())
-                .nextSetBit(0);
-        if (first >= 0) {
-            throw new StoreException(
-                    "expected new rows; found that the attached table has row %s, which would show twice. If rows may repeat, attach that table again with --replace --no-check"
-                            .formatted(firstNumber() + first));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.fedcat.workers.ingest;
 
-import io.fedcat.engines.verify.AttachedRows;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -25,7 +25,6 @@ final class BatchWriter implements AutoCloseable {
     private final TableClient catalog;
     private final String source;
     private final TableLog log;
-    private final AttachedRows attached;
     private HeldNote held;
     private @Nullable Opened opened;
     private boolean changedTable;
@@ -39,7 +38,6 @@ final class BatchWriter implements AutoCloseable {
         this.catalog = new TableClient(context);
         this.source = source;
         this.log = new TableLog(context, source);
-        this.attached = new AttachedRows(context.stores(), context::reportFailure);
         this.held = held;
     }
 
@@ -60,13 +58,10 @@ final class BatchWriter implements AutoCloseable {
      */
     long write(Batch batch, Digests digests) {
         Table table = catalog.table();
-        if (held.says().pending() == null) {
-            batch.requireNoneOf(attached, table);
-        }
         if (table.source(source).kind() == SourceKind.LOG) {
             return append(batch, digests, table);
         }
-        insert(batch, digests);
+        insert(batch, digests, table.schema());
         return 0;
     }
 
@@ -79,7 +74,7 @@ final class BatchWriter implements AutoCloseable {
     }
 
     /** The note and the rows are one commit, so nothing is ever pending. */
-    private void insert(Batch batch, Digests digests) {
+    private void insert(Batch batch, Digests digests, Schema schema) {
         AtomicReference<HeldNote> next = new AtomicReference<>(held);
         new Ingester(context, source).insert(batch, publish -> {
             IngestNote says = held.says();
@@ -89,7 +84,8 @@ final class BatchWriter implements AutoCloseable {
                 new Copies(context, table, table.source(source)).post(UUID.randomUUID(), says.beginning());
                 postedInRowStore = true;
             }
-            IngestNote done = says.withDone(digests)
+            IngestNote done = says.tracing(batch, schema)
+                    .withDone(digests)
                     .withTarget(says.wroteNothing() ? says.target().firstStagedUnder(publish.token()) : says.target());
             HeldNote.Step step = held.step(done, publish.ranges());
             next.set(step.after());
@@ -120,6 +116,7 @@ final class BatchWriter implements AutoCloseable {
         // The published ends, because a log's own could be past the positions that the batch gets in a copy of it.
         records.keySet().forEach(lane -> from.put(lane, target.lanes().end().get(lane)));
         held = held.set(held.says()
+                .tracing(batch, table.schema())
                 .withPending(new Pending(digests, writer.name(), id, laneCount, dealing, from, found, false)));
         if (!writer.equals(before)) {
             new Copies(context, table, target).post(writer.name(), held.says().beginning());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.workers.progress.Note;
 import java.util.Collection;
 import java.util.Objects;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param done the input up to the last batch that is known to be written
  * @param pending the batch after that
- * @param doubt see {@link #whyInDoubt}. An earlier release put its {@link #traces} after that.
+ * @param doubt see {@link #whyInDoubt}. The {@link #traces} follow it, since an earlier release passes over a note with an unknown key, but refuses to
+ *     repeat an ingest that is in doubt.
  */
 record IngestNote(
         Beginning beginning,
@@ -49,13 +51,21 @@ record IngestNote(
         return NO_DOUBT.equals(why) ? null : why;
     }
 
-    /** Those of the rows that an earlier release wrote, if it noted any. */
+    /** Those of its rows, with the pending batch, if it began at format level 15 or later. */
     @Nullable
     RowTraces traces() {
         return doubt == null || !doubt.contains(TRACES)
                 ? null
                 : Note.parse(doubt.substring(doubt.lastIndexOf(TRACES) + TRACES.length()), RowTraces.class)
                         .orElse(null);
+    }
+
+    /** Before this batch is done or pending. */
+    IngestNote tracing(Batch batch, Schema schema) {
+        RowTraces traces = traces();
+        return traces == null
+                ? this
+                : new IngestNote(beginning, target, done, pending, whyInDoubt(), traces.with(batch, schema));
     }
 
     IngestNote withTarget(IngestTarget next) {

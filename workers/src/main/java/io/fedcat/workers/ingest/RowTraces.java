@@ -9,6 +9,7 @@ import io.fedcat.stores.Sha256;
 import io.fedcat.workers.input.ColumnValues;
 import io.fedcat.workers.input.TypedValue;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,15 +18,38 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes of rows at even steps through all that an ingest of an earlier release has written. Its note has these, and no {@link Footprint}.
+ * Hashes of rows at even steps through all that an ingest has written, by which another input is found to have some of them, in any order.
+ * They serve releases that know no {@link Footprint}, and outlast a correction of those rows.
  *
  * @param rows how many they are spread over
  * @param hashes of the first row, and of one after each step
  * @param last the last row's
  */
 record RowTraces(long rows, long step, List<Long> hashes, long last) {
+    static final RowTraces NONE = new RowTraces(0, 1, List.of(), 0);
+
+    private static final int MOST = 512;
     /** Tools that keep JSON numbers as doubles can still pass such a hash on. */
     private static final int HASH_BITS = 53;
+
+    /** Up to the end of this batch, which replaces any that was tried in its place. */
+    RowTraces with(Batch batch, Schema schema) {
+        Hasher hasher = new Hasher(schema);
+        int size = batch.rows().size();
+        long end = batch.before() + size;
+        long wider = step;
+        while (wider * MOST < end) {
+            wider *= 2;
+        }
+        List<Long> kept = new ArrayList<>();
+        for (long row = 0; row < end; row += wider) {
+            kept.add(
+                    row < batch.before()
+                            ? hashes.get((int) (row / step))
+                            : Long.valueOf(hasher.hashOf(batch.rows().get((int) (row - batch.before())))));
+        }
+        return new RowTraces(end, wider, kept, hasher.hashOf(batch.rows().get(size - 1)));
+    }
 
     /** Whether one of the first so many rows is among these. */
     boolean anyAmong(Set<Long> others, long written) {

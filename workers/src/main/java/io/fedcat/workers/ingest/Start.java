@@ -335,7 +335,12 @@ final class Start {
                 Samples.of(input.batch(), table.schema(), isLevel14 ? Samples.Spelling.FITTED : Samples.Spelling.GIVEN),
                 isLevel14 && stored != null ? stored.path().toString() : null);
         IngestNote says = new IngestNote(
-                beginning, new IngestTarget(source, table.schema().id(), 0), null, null, null);
+                beginning,
+                new IngestTarget(source, table.schema().id(), 0),
+                null,
+                null,
+                null,
+                level.has(FormatLevel.LEVEL_15) ? RowTraces.NONE : null);
         try {
             return notes.begun(note.begin(says, age), says);
         } catch (CatalogException e) {

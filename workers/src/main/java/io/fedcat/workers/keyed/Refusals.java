@@ -13,7 +13,6 @@ import io.fedcat.workers.bad.SettingAside;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The records of a keyed table's log that one commit sets aside. Any number of threads may read with it. */
@@ -48,16 +47,6 @@ public final class Refusals implements Undecodable {
 
     /** Sets records aside that fit. It reads them again, for their bytes. */
     void add(ChangeRound round, Map<Origin, String> reasons) {
-        add(
-                reasons,
-                taking -> round.readAround(
-                        reasons.keySet()::forEach,
-                        Projection.ofStamp(round.table(), log).asking(taking),
-                        any -> {}));
-    }
-
-    /** @param reading reads at least those records, asking what it is given */
-    public void add(Map<Origin, String> reasons, Consumer<Undecodable> reading) {
         Set<Origin> left = new HashSet<>(reasons.keySet());
         Undecodable taking = new Undecodable() {
             @Override
@@ -73,7 +62,10 @@ public final class Refusals implements Undecodable {
                 return !left.remove(new Origin(log.name(), lane, position)) || bad.passesOver(lane, position, why, raw);
             }
         };
-        reading.accept(taking);
+        round.readAround(
+                reasons.keySet()::forEach,
+                Projection.ofStamp(round.table(), log).asking(taking),
+                batch -> {});
         if (!left.isEmpty()) {
             throw new MissingDataException("expected to read %s again, to set it aside; found it gone"
                     .formatted(left.iterator().next()));

@@ -73,7 +73,6 @@ final class Publishing implements AutoCloseable {
     private final Segments segments;
     private final Screening screening;
     private final Resolver resolver;
-    private final AttachedRepeats repeats;
     private boolean joined;
     private boolean unscreened;
     private boolean busy;
@@ -104,7 +103,6 @@ final class Publishing implements AutoCloseable {
         this.segments = segments;
         this.screening = new Screening(context, source, turn.token());
         this.resolver = resolver;
-        this.repeats = new AttachedRepeats(context, source, turn::noteProgress);
     }
 
     long token() {
@@ -295,7 +293,6 @@ final class Publishing implements AutoCloseable {
                         turn::noteProgress)
                 : null;
         NewRecords records = intake.next(table, screen);
-        boolean hasRepeats = screen != null && setsRepeatsAside(table, records, screen);
         // Its files are written while the segments are.
         CompletableFuture<Optional<Edit>> killing = CompletableFuture.supplyAsync(
                 () -> screen == null ? Optional.empty() : editOf(table, screen),
@@ -305,7 +302,7 @@ final class Publishing implements AutoCloseable {
             intake.readAhead(table, records);
         }
         Runnable onPublished = () -> {};
-        if (busy && records.positions() > 0 && !hasRepeats) {
+        if (busy && records.positions() > 0) {
             onPublished = segments.write(table, block, records);
         } else {
             records.close();
@@ -333,15 +330,6 @@ final class Publishing implements AutoCloseable {
         return saved;
     }
 
-    private boolean setsRepeatsAside(Table table, NewRecords records, Decoding.Screen screen) {
-        try {
-            return repeats.setAside(table, records.grown(), screen.bad());
-        } catch (RuntimeException e) {
-            records.close();
-            throw e;
-        }
-    }
-
     private Optional<Edit> editOf(Table table, Decoding.Screen screen) {
         DeadSet bad = screen.bad().saveOnly(lane -> !screen.stopped().containsKey(lane));
         return bad.isEmpty() ? Optional.empty() : Optional.of(screening.edit(table, bad));
@@ -354,9 +342,6 @@ final class Publishing implements AutoCloseable {
     private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity, Optional<Edit> killing) {
         long records = positions(ranges);
         String what = records + " positions";
-        if (!table.source(source).setsAside()) {
-            repeats.requireNone(table, ranges);
-        }
         if (!isSaved(PlainDeletes.note(context, table, table.source(source), ranges))) {
             return false;
         }

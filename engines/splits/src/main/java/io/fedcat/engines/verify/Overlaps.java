@@ -53,17 +53,13 @@ final class Overlaps {
         this.isNeeded = sources.size() > 1 && sources.stream().anyMatch(Source::showsAttachedTable);
     }
 
-    /** Whether it stands for a column that an attached table lacks. */
-    static boolean isAbsent(Field field) {
-        return field.name().matches("\\d{10}") && Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD;
-    }
-
     /** The key, or else the columns that no attached table lacks. */
     static List<Column> comparedColumns(Table table) {
         Set<Integer> absent = table.sources().stream()
                 .filter(Source::showsAttachedTable)
                 .flatMap(source -> source.mapping().stream())
-                .filter(Overlaps::isAbsent)
+                .filter(field ->
+                        field.name().matches("\\d{10}") && Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD)
                 .map(Field::column)
                 .collect(Collectors.toSet());
         List<Column> all = table.schema().columns();

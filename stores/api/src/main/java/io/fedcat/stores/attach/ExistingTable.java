@@ -68,7 +68,7 @@ public record ExistingTable(
         return with(pointer.with(sums));
     }
 
-    /** Has a follower take no snapshot whose new files share a key with another source, and keeps its rows from entering the table again. */
+    /** Has a follower take no snapshot whose new files share a key with another source. */
     public ExistingTable comparingKeys() {
         return with(pointer.withMore(Map.of(FieldNotes.COMPARES_KEYS, ManifestListPointer.NO_FIELD)));
     }

@@ -39,6 +39,16 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
 
     /** Reads only the files that came or went, so that damage to the others does not get into the sums. */
     FileSums takeAfter(SnapshotSums earlier, FileSums ofEarlier) {
+        try {
+            return changedSince(earlier, ofEarlier);
+        } catch (MissingDataException expired) {
+            // Nothing tells any more which files the sums were of. If it is this snapshot that lacks a file, that shows
+            // again.
+            return take();
+        }
+    }
+
+    private FileSums changedSince(SnapshotSums earlier, FileSums ofEarlier) {
         Set<String> came = pathsBeyond(earlier.manifestPaths());
         Set<String> left = earlier.pathsBeyond(manifestPaths());
         Map<Integer, List<String>> gone = byGroup(left.stream().filter(path -> !came.contains(path)));
