@@ -380,6 +380,20 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
+    void aRowOfAFailedIngestIsKnownAfterItsFloatWasWidened() throws IOException {
+        create("id long; kg float", "").text();
+        Path all = write(
+                "all.csv",
+                IntStream.range(0, 50_000).mapToObj(id -> id + ",0.1\n").collect(joining("", "id,kg\n", "x,\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        run("schema widen-column", table, "kg", "double").text();
+
+        assertThat(run("ingest --claim-ttl 1s", table, write("one.csv", "id,kg\n77,0.1\n"))
+                        .err())
+                .contains("up to row 50000");
+    }
+
+    @Test
     void anIngestIsRecognisedInAnotherSpelling() throws IOException {
         create("id long; fee decimal(9,2); paid boolean", "").text();
         String rows = IntStream.range(0, 50_000)

@@ -2,7 +2,9 @@ package io.fedcat.workers.ingest;
 
 import io.fedcat.model.schema.Schema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ final class Overlaps {
         private final Schema schema;
         private final Samples.Comparison samples;
         private @Nullable Set<Long> hashes;
-        private long @Nullable [] ofValues;
+        private final Map<Boolean, long[]> ofValues = new HashMap<>();
 
         private Rows(Batch batch, Schema schema) {
             this.batch = batch;
@@ -47,10 +49,9 @@ final class Overlaps {
         }
 
         boolean haveOneOf(WrittenRows written) {
-            if (ofValues == null) {
-                ofValues = batch.hashes(schema);
-            }
-            return written.hasOneOf(ofValues);
+            boolean asFloats = !written.wereWrittenUnder(schema);
+            return written.hasOneOf(
+                    ofValues.computeIfAbsent(asFloats, any -> batch.hashes(schema, asFloats)), asFloats);
         }
 
         /** By the few rows that the note itself tells of. */

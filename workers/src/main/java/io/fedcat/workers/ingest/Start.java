@@ -163,7 +163,7 @@ final class Start {
     }
 
     private final class Copied implements Overlaps.Earlier {
-        private final WrittenRows written = new WrittenRows(context, source, Footprint.EMPTY::openUpTo);
+        private final WrittenRows written = new WrittenRows(context, source, 0, Footprint.EMPTY::openUpTo);
         private final Copies.Copy copy;
         private final IngestNotes notes;
 

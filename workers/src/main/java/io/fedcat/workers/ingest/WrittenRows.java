@@ -4,6 +4,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.verify.SharedKeys;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -35,27 +36,30 @@ final class WrittenRows {
 
     private final WorkerContext context;
     private final String target;
+    private final long schemaId;
     private final Function<LaneVector, Footprint> footprint;
     private long @Nullable [] sorted;
     private @Nullable StoreException failure;
 
     /** @param footprint is given the ends of the target's lanes */
-    WrittenRows(WorkerContext context, String target, Function<LaneVector, Footprint> footprint) {
+    WrittenRows(WorkerContext context, String target, long schemaId, Function<LaneVector, Footprint> footprint) {
         this.context = context;
         this.target = target;
+        this.schemaId = schemaId;
         this.footprint = footprint;
     }
 
     /** Where a note does not say how far the ingest got, all later rows of its source may be its own. */
     static WrittenRows of(WorkerContext context, HeldNote held, long restoredAt) {
-        return new WrittenRows(context, held.says().target().source(), ends -> {
-            Pending pending = held.says().unsettled();
-            Footprint known = Objects.requireNonNull(held.footprint())
-                    .plus(pending == null ? List.of() : Footprint.rangesFrom(pending.from(), ends));
-            return held.hasWholeFootprint() && held.says().beginning().restoredAt() >= restoredAt
-                    ? known
-                    : known.openUpTo(ends);
-        });
+        return new WrittenRows(
+                context, held.says().target().source(), held.says().target().schemaId(), ends -> {
+                    Pending pending = held.says().unsettled();
+                    Footprint known = Objects.requireNonNull(held.footprint())
+                            .plus(pending == null ? List.of() : Footprint.rangesFrom(pending.from(), ends));
+                    return held.hasWholeFootprint() && held.says().beginning().restoredAt() >= restoredAt
+                            ? known
+                            : known.openUpTo(ends);
+                });
     }
 
     /** The table as it will be once this source, if it is a log, is published. */
@@ -67,7 +71,7 @@ final class WrittenRows {
     }
 
     /** @throws StoreException if they cannot be read, or are too many for the heap */
-    private static long[] read(Stores stores, Table table, String source, Footprint footprint) {
+    private static long[] read(Stores stores, Table table, String source, Footprint footprint, boolean asFloats) {
         if (footprint.ranges().stream().mapToDouble(LaneRange::length).sum() > MOST) {
             throw new StoreException("they may be more than the %s that this heap can compare".formatted(MOST));
         }
@@ -81,11 +85,12 @@ final class WrittenRows {
                 Projection columns = Projection.all(table, holder).asking(Undecodable.PASS_OVER_MISFITS);
                 footprint.ranges().stream()
                         .flatMap(range -> shownOf(range, holder).stream())
-                        .forEach(range -> add(stores.log(table, holder).batches(range, columns), origins, hashes));
+                        .forEach(range ->
+                                add(stores.log(table, holder).batches(range, columns), origins, asFloats, hashes));
             } else if (holder.kind() != SourceKind.LOG && !holder.showsAttachedTable()) {
                 try (Stream<Split> splits = scan.splits(stores, holder)) {
                     splits.filter(split -> !(split instanceof Split.OfFile file) || origins.mostIn(file.file()) > 0)
-                            .forEach(split -> add(scan.stored(stores, split), origins, hashes));
+                            .forEach(split -> add(scan.stored(stores, split), origins, asFloats, hashes));
                 }
             }
         }
@@ -93,7 +98,7 @@ final class WrittenRows {
     }
 
     /** The first call reads them. It is true after a failure, which matters only if the ingest turns out to be abandoned. */
-    boolean hasOneOf(long[] others) {
+    boolean hasOneOf(long[] others, boolean asFloats) {
         if (sorted == null && failure == null) {
             try {
                 Table now = withUnpublished(context.stores(), new TableClient(context).table(), target);
@@ -101,13 +106,17 @@ final class WrittenRows {
                         .filter(found -> found.kind() != SourceKind.FILES)
                         .map(found -> found.lanes().end())
                         .orElse(LaneVector.EMPTY);
-                sorted = read(context.stores(), now, target, footprint.apply(ends));
+                sorted = read(context.stores(), now, target, footprint.apply(ends), asFloats);
             } catch (StoreException e) {
                 failure = e;
             }
         }
         long[] hashes = sorted;
         return hashes == null || Arrays.stream(others).anyMatch(hash -> Arrays.binarySearch(hashes, hash) >= 0);
+    }
+
+    boolean wereWrittenUnder(Schema schema) {
+        return schema.id() == schemaId;
     }
 
     void requireNoFailure(Beginning earlier) {
@@ -125,13 +134,13 @@ final class WrittenRows {
                         shown.onFrom(Math.max(shown.from(), range.from())).upTo(Math.min(shown.to(), range.to())));
     }
 
-    private static void add(BatchReader batches, DeadSet origins, LongStream.Builder hashes) {
+    private static void add(BatchReader batches, DeadSet origins, boolean asFloats, LongStream.Builder hashes) {
         try (batches) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
                 IntStream.range(0, batch.size())
                         .mapToObj(batch::row)
                         .filter(row -> origins.contains(row.origin()))
-                        .forEach(row -> hashes.add(RowHash.of(row.values())));
+                        .forEach(row -> hashes.add(RowHash.of(row.values(), asFloats)));
             }
         }
     }

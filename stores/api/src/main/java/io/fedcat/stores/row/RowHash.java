@@ -11,10 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class RowHash {
     private RowHash() {}
 
-    public static long of(List<? extends @Nullable Object> values) {
+    /** @param asFloats whether a double counts only as far as a float does, since its column may have been one */
+    public static long of(List<? extends @Nullable Object> values, boolean asFloats) {
         StringBuilder line = new StringBuilder();
         for (Object value : values) {
-            String text = value == null ? "" : "=" + Values.text(value);
+            String text = value == null
+                    ? ""
+                    : "="
+                            + Values.text(
+                                    asFloats && value instanceof Double number
+                                            ? Float.valueOf(number.floatValue())
+                                            : value);
             line.append(text.length()).append(':').append(text);
         }
         return ByteBuffer.wrap(Sha256.create().digest(line.toString().getBytes(UTF_8)))
