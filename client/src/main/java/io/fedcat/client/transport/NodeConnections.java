@@ -44,7 +44,7 @@ final class NodeConnections {
         dialler.traffic().sent(call);
         dialler.catalog().asked(url);
         if (call.message() instanceof Call.Streamed message) {
-            return (message.urgent() && needsBypass() ? bypass() : stream()).send(message, askForNodes);
+            return (message.urgent() ? streamForUrgentCall() : stream()).send(message, askForNodes);
         }
         if (http == null) {
             http = new HttpCalls(loop, dialler, url, this::connect);
@@ -58,13 +58,14 @@ final class NodeConnections {
         return stream;
     }
 
-    private boolean needsBypass() {
-        return (stream != null && stream.isCrowded()) || (bypass != null && !bypass.hasEnded());
-    }
-
-    private CallStream bypass() {
-        bypass = openOrNew(bypass);
-        return bypass;
+    /** A node may refuse a second connection, so the call after a bypass has failed takes the usual stream. */
+    private CallStream streamForUrgentCall() {
+        if (bypass != null && bypass.hasEnded()) {
+            bypass = null;
+        } else if (stream != null && stream.isCrowded()) {
+            bypass = openOrNew(bypass);
+        }
+        return bypass != null ? bypass : stream();
     }
 
     private CallStream openOrNew(@Nullable CallStream known) {
@@ -76,7 +77,11 @@ final class NodeConnections {
     }
 
     void closeIdleStream() {
+        boolean wasBypassOpen = bypass != null && !bypass.hasEnded();
         streams().filter(CallStream::isIdle).forEach(idle -> idle.end(Loop.closed()));
+        if (wasBypassOpen && bypass != null && bypass.hasEnded()) {
+            bypass = null;
+        }
     }
 
     void close() {

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class NodeConnectionsTest {
+    private static final int CROWD = 5000;
     private static final long TRICKLE_MS = 10;
     private static final int TRICKLED_BYTES = (int) ((Call.SILENCE_MS + 500) / TRICKLE_MS);
 
@@ -147,29 +149,63 @@ class NodeConnectionsTest {
                 socket.write(Buffer.buffer(frame.toArray()));
             }
         });
+        crowd(node);
+        arrived.await();
+
+        assertThat(onLoop(() -> node.send(renewal(), false)).await(30, SECONDS).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void itDoesIfTheNodeRefusesASecondConnection() throws Exception {
+        AtomicBoolean isConnected = new AtomicBoolean();
+        CompletableFuture<NetSocket> only = new CompletableFuture<>();
+        NodeConnections node = toNode(request -> {
+            if (isConnected.getAndSet(true)) {
+                request.connection().close();
+            } else {
+                upgrade(request, only::complete);
+            }
+        });
+        crowd(node);
+        NetSocket socket = only.get(30, SECONDS);
+        onLoop(() -> node.send(renewal(), false)).otherwiseEmpty().await(30, SECONDS);
+        ByteWriter frame = new ByteWriter();
+        new StreamReply(CROWD + 1, 200, StreamReply.Hints.NONE, new byte[0]).write(frame);
+
+        Future<Reply> retry = onLoop(() -> {
+            Future<Reply> sent = node.send(renewal(), false);
+            socket.write(Buffer.buffer(frame.toArray()));
+            return sent;
+        });
+
+        assertThat(retry.await(30, SECONDS).status()).isEqualTo(200);
+    }
+
+    private void crowd(NodeConnections node) {
         RequestId id = RequestId.random(0);
         loop.execute(() -> {
-            for (int i = 0; i < 5000; i++) {
+            for (int i = 0; i < CROWD; i++) {
                 node.send(Call.submit(Submission.encode(id, new ReleaseClaim(1))), false);
             }
         });
-        arrived.await();
+    }
 
-        Future<Reply> renewal =
-                onLoop(() -> node.send(Call.submit(Submission.encode(id, new RenewClaims(List.of(1L)))), false));
-
-        assertThat(renewal.await(30, SECONDS).status()).isEqualTo(200);
+    private static Call renewal() {
+        return Call.submit(Submission.encode(RequestId.random(0), new RenewClaims(List.of(1L))));
     }
 
     /** @param onRequest is given the node's end of the stream */
     private NodeConnections toStreamingNode(Consumer<NetSocket> onRequest) {
-        return toNode(request -> {
-            request.response()
-                    .putHeader("upgrade", Frames.PROTOCOL)
-                    .putHeader("connection", "upgrade")
-                    .putHeader(Headers.CATALOG, "0123456789abcdef-0");
-            request.toNetSocket().onSuccess(socket -> socket.handler(asked -> onRequest.accept(socket)));
-        });
+        return toNode(request -> upgrade(request, onRequest));
+    }
+
+    private static void upgrade(HttpServerRequest request, Consumer<NetSocket> onRequest) {
+        request.response()
+                .putHeader("upgrade", Frames.PROTOCOL)
+                .putHeader("connection", "upgrade")
+                .putHeader(Headers.CATALOG, "0123456789abcdef-0");
+        request.toNetSocket().onSuccess(socket -> socket.handler(asked -> onRequest.accept(socket)));
     }
 
     /** A client tries again, so a pause of the machine cannot fail these tests. */
