@@ -69,7 +69,7 @@ final class DiscardedRows {
         return earlier.entrySet().stream()
                 .filter(note -> note.getValue().contains(origin))
                 .map(Map.Entry::getKey)
-                .filter(note -> log == null || log.equals(note.logs().getOrDefault(origin.source(), log)))
+                .filter(note -> log == null || log.equals(note.logs().get(origin.source())))
                 .anyMatch(note -> histories.share(origin, note.history(), copy.restoredAt()) == Histories.Answer.YES);
     }
 
