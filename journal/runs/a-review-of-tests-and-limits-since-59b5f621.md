@@ -8,7 +8,7 @@ An independent review of e60d6454, with the README of 147a182d. It is by reading
 
 | Test | As strict as before? |
 |---|---|
-| `RepeatedInputsIT.aRefusedInputLeavesTheNote…` | **No.** It dropped the `doubt` and "Upgrade this client", which guard earlier releases. The later d24d3552 asserts both again, and is stricter. |
+| `RepeatedInputsIT.aRefusedInputLeavesTheNote…` | **No.** It dropped the `doubt` and "Upgrade this client", which guard earlier releases. The later a4db206f asserts both again, and is stricter. |
 | `RepeatedInputsIT.aLaterCopyBeside…` | **Not for its old input.** `a (1).csv` was refused, and a new test now expects it to be skipped. So another day's equal download is left out, with a notice. [The decision](../decisions/knowing-an-input-again.md#which-file-it-is) rejects that rule for this reason, and still says "Not built". |
 | `RepeatedIngestIT.aRepeatThatStartsAfresh…` | Yes. It passes over only the new note of origins. |
 | `BudgetTest.anIdThatTheBudgetPushedOut…` | Yes, for a request that its sender may make. The old token's case changed with promise 6.4 at level 16. |

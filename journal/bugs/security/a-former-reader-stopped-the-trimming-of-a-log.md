@@ -1,6 +1,6 @@
 # A former reader stopped the trimming of another tenant's log
 
-Date: 2027-01-07. Area: security. Status: open. Ids: C24.
+Date: 2027-01-07. Area: security. Status: fixed. Ids: C24.
 
 Bug C24. Found by an independent test with a tenant's key. It is fixed for a collector that serves all tenants, as a cluster's pool does.
 

@@ -5,6 +5,8 @@ import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
@@ -111,6 +113,28 @@ class DiscardedRowsIT extends OnOwnCatalog {
         assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing"))
                 .as("by the row store's note")
                 .containsExactlyInAnyOrder(0L, 1L);
+    }
+
+    @Test
+    void aNewLogsRowsAreMissingThoughThoseOfALostNamesakeWereDiscarded() throws IOException {
+        backUp();
+        attachLaterLog("lost");
+        shipments.ingest("later", 8);
+        shipments.move("later", FILES);
+        restoreAndCheck();
+        discard();
+        attachLaterLog("new");
+        shipments.ingest("later", 8);
+        moveAndLoseAll("later");
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).hasSize(8);
+    }
+
+    private void attachLaterLog(String directory) {
+        shipments.commit(new AttachSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                SourceSpec.log("later", dir.resolve(directory).toString(), 1)));
     }
 
     private void moveAndLoseAll(String source) throws IOException {
