@@ -216,8 +216,10 @@
 
 | Entry | Date | Status | Ids |
 |---|---|---|---|
+| [A review of tests and limits since 59b5f621](runs/a-review-of-tests-and-limits-since-59b5f621.md) | 2027-01-09 | past |  |
 | [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
 | [Faults and attached fields at 1eca678b](runs/faults-and-attached-fields-at-1eca678b.md) | 2027-01-09 | done |  |
+| [Fixes that wait for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | open |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 
 ## Runs: queries
@@ -274,6 +276,7 @@
 | [The core, at b23ec63d](runs/the-core-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The fixes to keyed tables, at 9c5d8267](runs/the-fixes-to-keyed-tables-at-9c5d8267.md) | 2027-01-09 | past |  |
 | [The operator's tools at b23ec63d](runs/the-operators-tools-at-b23ec63d.md) | 2027-01-09 | past |  |
+| [The promise check at 3ab93d18](runs/the-promise-check-at-3ab93d18.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
 | [The promises, after signed caches and hand-overs](runs/the-promises-after-signed-caches-and-hand-overs.md) | 2027-01-09 | past |  |
@@ -375,6 +378,8 @@
 | [A log's name was used again](bugs/catalog/a-logs-name-was-used-again.md) | 2027-01-09 | fixed | recovery/23, recovery/24 |
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
+| [A renewal needed a connection beyond the quota](bugs/catalog/a-renewal-needed-a-connection-beyond-the-quota.md) | 2027-01-09 | fixed | catalog/31 |
+| [A secured node reads a piped configuration twice](bugs/catalog/a-secured-node-reads-a-piped-configuration-twice.md) | 2027-01-09 | open | catalog/30 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
 | [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | open | suspects/31 |
 | [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
@@ -645,6 +650,8 @@
 | [A damaged file of graves stopped a table despite its twin](bugs/recovery/a-damaged-file-of-graves-stopped-a-table-despite-its-twin.md) | 2027-01-09 | fixed | keyed/37 |
 | [A detached log is compared under the wrong keys](bugs/recovery/a-detached-log-is-compared-under-the-wrong-keys.md) | 2027-01-09 | fixed | recovery/72 |
 | [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
+| [A discard hides a new log's lost rows](bugs/recovery/a-discard-hides-a-new-logs-lost-rows.md) | 2027-01-09 | fixed | recovery/76 |
+| [A discard leaves files from before a lost relocation](bugs/recovery/a-discard-leaves-files-from-before-a-lost-relocation.md) | 2027-01-09 | open | recovery/78 |
 | [A discard left a lost table's files at a former location](bugs/recovery/a-discard-left-a-lost-tables-files-at-a-former-location.md) | 2027-01-09 | fixed | operator/06 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A discard refused the export's number](bugs/recovery/a-discard-refused-the-exports-number.md) | 2027-01-09 | fixed |  |
@@ -707,6 +714,7 @@
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
 | [One lost dead file lost the table](bugs/recovery/one-lost-dead-file-lost-the-table.md) | 2027-01-09 | fixed | recovery/32, K2 |
+| [Rows that were published after their discard are not missing](bugs/recovery/rows-that-were-published-after-their-discard-are-not-missing.md) | 2027-01-09 | fixed | recovery/77 |
 | [The export applied deaths to other rows of the same origin](bugs/recovery/the-export-applied-deaths-across-a-restore.md) | 2027-01-09 | fixed | recovery/10, recovery/11 |
 | [The export believed a deletion that was never saved](bugs/recovery/the-export-believed-a-deletion-that-was-never-saved.md) | 2027-01-09 | fixed |  |
 | [The export called a new log's live row deleted](bugs/recovery/the-export-called-a-new-logs-row-deleted.md) | 2027-01-09 | fixed | recovery/49 |
@@ -763,7 +771,7 @@
 | [The writer of one table used up the history and the grants of its namespace](bugs/security/the-writer-of-one-table-used-up-its-namespaces-history.md) | 2027-01-06 | fixed | C23 |
 | [Wide tables ended every voter](bugs/security/wide-tables-ended-every-voter.md) | 2027-01-06 | fixed | C5 |
 | [A JWT outlived the key that signed it](bugs/security/a-jwt-outlived-the-key-that-signed-it.md) | 2027-01-07 | fixed | N153 |
-| [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-the-trimming-of-a-log.md) | 2027-01-07 | open | C24 |
+| [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-the-trimming-of-a-log.md) | 2027-01-07 | fixed | C24 |
 | [Each change of credentials left a store's client open](bugs/security/changed-credentials-left-a-client-open.md) | 2027-01-07 | fixed | N135 |
 | [One tenant filled the front's heap](bugs/security/one-tenant-filled-the-fronts-heap.md) | 2027-01-07 | fixed | N160 |
 | [A former reader stopped the trimming of another tenant's log](bugs/security/a-former-reader-stopped-a-logs-trimming.md) | 2027-01-09 | fixed | security/20 |
@@ -841,7 +849,7 @@
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
 | [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
 | [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | fixed | K15, outside/19 |
-| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70, outside/32 |
+| [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70 |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
@@ -996,10 +1004,12 @@
 | [A renamed file from an archive is doubled](bugs/workers/a-renamed-file-from-an-archive-is-doubled.md) | 2027-01-09 | fixed | inputs/60 |
 | [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
+| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | open | keyed/70 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | open | catalog/02, keyed/43 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
+| [A row that returned to its deferred key was doubled](bugs/workers/a-row-that-returned-to-its-deferred-key-was-doubled.md) | 2027-01-09 | open | keyed/72 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
 | [A second download of a loaded file was refused](bugs/workers/a-second-download-was-refused.md) | 2027-01-09 | fixed | inputs/08 |
 | [A short array of a wide row turned null](bugs/workers/a-short-array-of-a-wide-row-turned-null.md) | 2027-01-09 | fixed |  |
@@ -1019,6 +1029,7 @@
 | [A table from before the upgrade could not be keyed again](bugs/workers/a-table-from-before-the-upgrade-could-not-be-keyed-again.md) | 2027-01-09 | fixed | core/31 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
+| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | open | keyed/71 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
 | [A truncation left other lanes' rows of its own order](bugs/workers/a-truncation-left-rows-of-its-own-order.md) | 2027-01-09 | fixed |  |
 | [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
@@ -1027,7 +1038,7 @@
 | [An ingest could forget the loads](bugs/workers/an-ingest-could-forget-the-loads.md) | 2027-01-09 | fixed | inputs/23 |
 | [An ingest listed a directory in its own way](bugs/workers/an-ingest-listed-a-directory-in-its-own-way.md) | 2027-01-09 | fixed | inputs/05, inputs/16 |
 | [An ingest refused ordinary files](bugs/workers/an-ingest-refused-ordinary-files.md) | 2027-01-09 | fixed | inputs/24 |
-| [An ingest that is killed as it exits counts as a success](bugs/workers/an-ingest-that-is-killed-as-it-exits.md) | 2027-01-09 | open | catalog/06 |
+| [An ingest that is killed as it exits counts as a success](bugs/workers/an-ingest-that-is-killed-as-it-exits.md) | 2027-01-09 | open | catalog/06, inputs/34 |
 | [An input without a name was refused](bugs/workers/an-input-without-a-name-was-refused.md) | 2027-01-09 | fixed | inputs/31 |
 | [An insert that waited for its key's delete was lost](bugs/workers/an-insert-that-waited-for-a-delete-was-lost.md) | 2027-01-09 | fixed | keyed/01 |
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
@@ -1043,6 +1054,7 @@
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
 | [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
 | [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | open | catalog/04, keyed/44 |
+| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | open | keyed/73 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
 | [One equal row ends another job's live ingest](bugs/workers/one-equal-row-ends-another-jobs-live-ingest.md) | 2027-01-09 | fixed | inputs/63 |

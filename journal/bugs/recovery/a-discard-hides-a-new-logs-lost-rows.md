@@ -1,6 +1,6 @@
 # A discard hides a new log's lost rows
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/76.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/76.
 
 **Found by** an independent test of the fixes to recovery, at e60d6454. It does not show at 59b5f621.
 
@@ -8,4 +8,6 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/76.
 
 **Cause.** [The discard's note](a-second-salvage-exported-discarded-rows.md) has the identities of only those logs that the table had then. `DiscardedRows.contains` lets a note without one match any log of that name.
 
-**Test.** `harness/known-issues/recovery/76-a-discard-hides-a-new-logs-lost-rows.py`.
+**Fix.** A discard's note speaks only of the logs whose identities it has.
+
+**Test.** `DiscardedRowsIT.aNewLogsRowsAreMissingThoughThoseOfALostNamesakeWereDiscarded`. The finder's script passes too.

@@ -1,6 +1,6 @@
 # Rows that were published after their discard are not missing
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/77.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/77.
 
 **Found by** an independent test of the fixes to recovery, at e60d6454. It also shows at 59b5f621.
 
@@ -8,4 +8,6 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: recovery/77.
 
 **Cause.** `DiscardedRows.add` notes the origins of a log that the table does not have. The note still counts after the table has published those very records.
 
-**Test.** `harness/known-issues/recovery/77-rows-that-were-published-after-their-discard-are-not-missing.py`.
+**Fix.** A discard's note speaks only of the logs whose identities it has.
+
+**Test.** `DiscardedRowsIT.aNewLogsRowsAreMissingThoughThoseOfALostNamesakeWereDiscarded`. The finder's script passes too.
