@@ -221,6 +221,7 @@
 | [Faults and attached fields at 1eca678b](runs/faults-and-attached-fields-at-1eca678b.md) | 2027-01-09 | done |  |
 | [Fixes that wait for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | open |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
+| [What the fixes cost at bda6b0de](runs/what-the-fixes-cost-at-bda6b0de.md) | 2027-01-09 | done |  |
 
 ## Runs: queries
 

@@ -99,7 +99,7 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** They look for rows with a scan of the table. */
+    /** They look for rows with a scan of the table, as one class does for an unfinished ingest's. */
     @Test
     void amongTheWorkersOnlyRecoveryCorrectionsKeysFollowersAndPurgesUseAnEngine() {
         noClasses()
@@ -110,6 +110,8 @@ class ArchitectureTest {
                                 "workers.keyed",
                                 "workers.follow",
                                 "workers.purge")))))
+                .and()
+                .doNotHaveFullyQualifiedName("io.fedcat.workers.ingest.WrittenRows")
                 .should()
                 .dependOnClassesThat(inModules(Stream.of("engines")))
                 .check(CLASSES);

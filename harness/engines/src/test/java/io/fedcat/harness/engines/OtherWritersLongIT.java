@@ -335,8 +335,8 @@ class OtherWritersLongIT {
     /** An earlier release attached such a file without looking at its type. */
     @Test
     void everyReaderRefusesAFieldThatOnlyACastWouldFit(Engines engines) throws Exception {
-        Table table =
-                attach(new Case("cast", "long", "1::BIGINT, 2::BIGINT", IDS, footer -> {}, "", null, 0, null), engines);
+        Table table = attach(
+                new Case("cast", "long", "1::BIGINT, 2::BIGINT", IDS, footer -> {}, "", null, 0, null), engines, false);
         editFooter(dir.resolve("cast.parquet"), footer -> {
             field(footer).setType(org.apache.parquet.format.Type.DOUBLE).unsetConverted_type();
             // The file keeps its length.
@@ -354,6 +354,11 @@ class OtherWritersLongIT {
     }
 
     private Table attach(Case file, Engines engines) throws IOException, SQLException {
+        return attach(file, engines, true);
+    }
+
+    /** @param takesSums if so, a file that is changed afterwards is refused before any reader sees it */
+    private Table attach(Case file, Engines engines, boolean takesSums) throws IOException, SQLException {
         LiveTable live = engines.create("t.of_" + file.name(), List.of("id long", "v " + file.type()));
         Table table = live.cut().table();
         Path path = dir.resolve(file.name() + ".parquet");
@@ -390,7 +395,8 @@ class OtherWritersLongIT {
             AttachSource attach = new AttachSource(
                     table.name(),
                     table.schema().id(),
-                    new ColumnMatcher(Stores.inspect(metadata), table, Map.of(), List.of()).asSource("history"));
+                    new ColumnMatcher(Stores.inspect(metadata, takesSums), table, Map.of(), List.of())
+                            .asSource("history"));
             engines.client().submit(Commit.of("test", attach)).join().orThrow();
         }
         return live.cut().table();
