@@ -11,6 +11,7 @@ import io.fedcat.stores.row.Encoded;
 import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.Decoder;
@@ -58,9 +60,15 @@ final class AvroColumns {
                 ? meaning.format()
                 : ConnectSchemas.formatOf(name, mapped);
         boolean dropsZone = name.equals(CONNECT_TIMESTAMP) && kind == ColumnType.Kind.TIMESTAMP;
+        boolean isBigDecimal = kind == ColumnType.Kind.DECIMAL
+                && format == Format.PLAIN
+                && schema.getLogicalType() instanceof LogicalTypes.BigDecimal;
         return value -> {
             if (value == null) {
                 return null;
+            }
+            if (isBigDecimal && value instanceof ByteBuffer bytes) {
+                return AvroValues.bigDecimal(bytes);
             }
             if (format == Format.JSON_TEXT || (kind == ColumnType.Kind.STRING && isNested(value))) {
                 return AvroValues.json(value);

@@ -63,6 +63,7 @@ final class AvroShapes {
         return switch (schema.getLogicalType() == null
                 ? ""
                 : schema.getLogicalType().getName()) {
+            case "big-decimal" -> ANY_DECIMAL;
             case "uuid" -> Shape.of(Kind.UUID);
             case "date" -> Shape.of(Kind.DATE);
             case "time-millis", "time-micros" -> Shape.of(Kind.TIME);

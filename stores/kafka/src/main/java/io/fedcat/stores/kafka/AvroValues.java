@@ -4,6 +4,9 @@ import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +20,9 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericEnumSymbol;
 import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.ResolvingDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +130,24 @@ final class AvroValues {
     /** Refuses a string that is not UTF-8, where Avro's own reader would put U+FFFD. */
     static String strictText(org.apache.avro.util.Utf8 text) {
         return Utf8.decode(text.getBytes(), 0, text.getByteLength());
+    }
+
+    /** Avro's own conversion would allocate whatever length the bytes claim. If they are malformed, they stay, and fit no decimal. */
+    static Object bigDecimal(ByteBuffer value) {
+        byte[] bytes = Values.bytes(value);
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);
+        try {
+            int length = in.readInt();
+            if (length <= 0 || length > bytes.length) {
+                return value;
+            }
+            byte[] unscaled = new byte[length];
+            in.readFixed(unscaled);
+            BigDecimal number = new BigDecimal(new BigInteger(unscaled), in.readInt());
+            return in.isEnd() ? number : value;
+        } catch (IOException malformed) {
+            return value;
+        }
     }
 
     /** Without the wrappers that Avro's own encoding in JSON gives unions. */

@@ -65,6 +65,8 @@ class AvroValuesTest {
             long,   timestamp-millis,       02,                   long
             int,    time-millis,            01,                   time
             long,   none,                   8080808010,           int
+            bytes,  big-decimal,            0afeffffff0f,         'decimal(9,2)'
+            bytes,  big-decimal,            06020106,             'decimal(9,2)'
             string, none,                   02e1,                 string
             string, uuid,                   12312d312d312d312d31, uuid
             """)
@@ -84,6 +86,12 @@ class AvroValuesTest {
             {"type":"string","logicalType":"uuid"} | 0261         | string      | v                | a
             "long"                                 | 02           | timestamptz | epoch_seconds(v) | 1970-01-01T00:00:01Z
             {"type":"array","items":"string"}      | 0402610222 00 | string     | v                | ["a", "\\""]
+            {"type":"bytes","logicalType":"big-decimal"} | 08 0404d2 02 | decimal(9,2) | v | 123.40
+            {"type":"array","items":["null",{"type":"bytes","logicalType":"big-decimal"}]} | 02 02 06 02ff 04 00 | list<decimal(9,2)> | v | [-0.01]
+            {"type":"map","values":{"type":"enum","name":"E","symbols":["A","B"]}} | 02 0261 02 00 | map<string,string> | v | {a=B}
+            {"type":"map","values":{"type":"enum","name":"E","symbols":["A","B"]}} | 02 0261 02 00 | string | v | {"a": "B"}
+            {"type":"map","values":{"type":"enum","name":"E","symbols":["A","B"]}} | 02 0261 02 00 | string | v.a | B
+            ["null",{"type":"map","values":["null","int",{"type":"enum","name":"E","symbols":["A","B"]}]}] | 02 02 0261 04 02 00 | map<string,string> | v | {a=B}
             "long"                                 | 02           | string      | json_text()      | {"v": 1}
             """)
     void aUsualEncodingFitsItsUsualColumn(String avro, String hex, String column, String field, String expected)
