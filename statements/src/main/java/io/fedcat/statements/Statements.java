@@ -21,7 +21,9 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -158,13 +160,18 @@ public final class Statements {
     private Result execute(Run run) {
         Kind kind = run.statement().kind();
         Editor editor = new Editor(contexts.apply(run.statement().table()), run.statement()::columnsNamed);
+        Set<Long> schemas = new HashSet<>();
         while (true) {
             try {
                 Editor.Saved saved = editor.apply(() -> kind == Kind.INSERT ? planInsert(run) : planChange(run));
                 return new Result(kind, Math.max(saved.killed(), saved.added()), saved.version());
             } catch (CatalogException e) {
-                // A claim that outlasts the editor's patience has a holder who is still at work.
-                if (e.code() != ErrorCode.CLAIM_HELD || Thread.currentThread().isInterrupted()) {
+                // What outlasts the editor's patience is somebody who is still at work: a claim's holder, or a
+                // migration.
+                if (Thread.currentThread().isInterrupted()
+                        || !(e.code() == ErrorCode.CLAIM_HELD
+                                || (e.code() == ErrorCode.SCHEMA_CHANGED
+                                        && schemas.add(schemaOf(run.statement()).id())))) {
                     throw e;
                 }
             }

@@ -460,6 +460,25 @@ class StatementsIT {
     }
 
     @Test
+    void aStatementOutlastsChangesOfAColumnThatItNames() {
+        SchemaEdit add = new SchemaEdit.Add("a", ColumnType.parse("long"));
+        alter(add);
+        Statements impatient = new Statements(client, engine, table -> context().withPatience(Duration.ofMillis(1)));
+        AtomicInteger runs = new AtomicInteger();
+
+        impatient.execute("INSERT INTO port.loads (id, a) VALUES (300, 5)", query -> {
+            if (runs.incrementAndGet() <= 12) {
+                alter(new SchemaEdit.Drop("a"));
+                alter(add);
+            }
+        });
+
+        assertThat(engine.query("SELECT a FROM port.loads WHERE id = 300", CutSource.newest(client))
+                        .toList())
+                .containsExactly(List.of(5L));
+    }
+
+    @Test
     void aCorrectionWaitsForAnEditorOfItsOwnName() {
         Corrector namesake = new Corrector(context().withPatience(Duration.ofSeconds(2)), "rows");
         try (EditTurn editing = EditTurn.await(context(), new TableClient(context()).table())) {
