@@ -12,4 +12,6 @@ Found by an independent test of the SQL server.
 
 **Test.** `RunnerSettingsLongIT.aRunnerGetsOnlyTheVariablesThatItsSettingsName` looks into the runner's heap. It does not log in to a broker.
 
-**Not covered.** A provider or login class of the user's own that reads the environment by itself.
+**A login class of the user's own** had the same fault, though 30b91500 gave it the whole environment. To do so again would show every tenant's passwords to every runner, and the server cannot know which variables a class reads.
+So the store's setting `fedcat.variables` names them, which is an upgrade step. A runner starts before its caller is known, so it adds them to what `System.getenv` shows. Native code does not see them.
+`RunnerSettingsLongIT.aStoresOwnClassFindsTheVariablesThatItsSettingsName` has such a class, which lists the variables that it finds.

@@ -13,11 +13,18 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +57,20 @@ class RunnerSettingsLongIT {
                 "config.providers.env.class", "org.apache.kafka.common.config.provider.EnvVarConfigProvider",
                 "config.providers.env.param.allowlist.pattern", "KAFKA_.*",
                 "sasl.jaas.config", "password='${env:KAFKA_PASSWORD}' other='${env:MAIL_PASSWORD}'");
-        new ObjectMapper().writeValue(dir.resolve("stores.json").toFile(), Map.of(dir.toString(), settings));
+        Map<String, String> own = Map.of(
+                "io-impl", ReportingFileIO.class.getName(),
+                "report", dir.resolve("report").toString(),
+                "fedcat.variables", "OWN_USER, OWN_PASSWORD");
+        new ObjectMapper()
+                .writeValue(
+                        dir.resolve("stores.json").toFile(),
+                        Map.of(
+                                dir.toString(),
+                                settings,
+                                "own://lake",
+                                own,
+                                "own://lake/blobs",
+                                Map.of("cloud", "azure")));
     }
 
     @AfterAll
@@ -94,15 +114,51 @@ class RunnerSettingsLongIT {
         }
     }
 
+    @Test
+    void aStoresOwnClassFindsTheVariablesThatItsSettingsName() throws IOException {
+        try (SqlServerProcess server = server()) {
+            insertIntoNewTable(server, "own://lake/plain");
+            assertThat(Files.readAllLines(dir.resolve("report")))
+                    .contains("OWN_PASSWORD")
+                    .doesNotContain("AZURE_CLIENT_SECRET", "MAIL_PASSWORD");
+
+            insertIntoNewTable(server, "own://lake/blobs");
+            assertThat(Files.readAllLines(dir.resolve("report"))).contains("AZURE_CLIENT_SECRET");
+        }
+    }
+
+    private static void insertIntoNewTable(SqlServerProcess server, String location) {
+        TableName name = TableName.parse("port." + location.replaceFirst(".*/", ""));
+        try (FedcatClient operator = FedcatClient.connect(cluster.clientOptions())) {
+            operator.submit(Commit.of(
+                            "test",
+                            new CreateTable(
+                                    name,
+                                    List.of(new ColumnSpec("id", ColumnType.parse("long"), false)),
+                                    List.of(SourceSpec.files("files", location)))))
+                    .join()
+                    .orThrow();
+        }
+        asOperator(server, "INSERT INTO %s VALUES (1)".formatted(name));
+    }
+
+    private static Run asOperator(SqlServerProcess server, String sql) {
+        return Run.of(SqlServerProcess.asOperator(cluster) + " sql --csv --server " + server.url(), sql);
+    }
+
     private static SqlServerProcess server() throws IOException {
         return new SqlServerProcess(
                 cluster,
-                "--locations " + dir,
+                "--locations own://lake --locations " + dir,
                 Map.of(
                         StoreSettings.VARIABLE,
                         dir.resolve("stores.json").toString(),
                         "KAFKA_PASSWORD",
                         "named-$1",
+                        "OWN_PASSWORD",
+                        "kept-from-runners",
+                        "AZURE_CLIENT_SECRET",
+                        "kept-from-runners",
                         "KAFKA_UNNAMED",
                         "kept-from-runners",
                         "MAIL_PASSWORD",

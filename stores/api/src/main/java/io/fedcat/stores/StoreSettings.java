@@ -20,6 +20,9 @@ public final class StoreSettings {
 
     public static final String PROPERTY = "fedcat.stores.file";
 
+    /** The setting that names, between commas, the variables that a store's own login class reads. No store's library gets it. */
+    public static final String OWN_VARIABLES = "fedcat.variables";
+
     /** In this order a prefix comes before all that it begins. */
     private final Supplier<SortedMap<String, Map<String, String>>> byPrefix;
 
@@ -74,6 +77,7 @@ public final class StoreSettings {
     public Map<String, String> at(Location location) {
         Map<String, String> settings = new HashMap<>();
         entriesFor(location).values().forEach(settings::putAll);
+        settings.remove(OWN_VARIABLES);
         return settings;
     }
 

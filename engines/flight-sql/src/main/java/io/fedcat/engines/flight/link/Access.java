@@ -10,8 +10,10 @@ import java.util.Map;
  *
  * @param settings by prefix
  * @param properties system properties
+ * @param variables of the environment
  */
-public record Access(Map<String, Map<String, String>> settings, Map<String, String> properties) {
+public record Access(
+        Map<String, Map<String, String>> settings, Map<String, String> properties, Map<String, String> variables) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** @param version of a cut in which the table has sources at these locations */

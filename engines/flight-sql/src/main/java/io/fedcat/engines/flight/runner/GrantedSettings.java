@@ -75,6 +75,7 @@ final class GrantedSettings implements Supplier<SortedMap<String, Map<String, St
             throw new UncheckedIOException(e);
         }
         access.properties().forEach(System::setProperty);
+        access.variables().forEach(Environment::set);
         SortedMap<String, Map<String, String>> next = new TreeMap<>(all);
         Optional.ofNullable(byLocations.get(wish.locations()))
                 .ifPresent(last -> next.keySet().removeAll(last.settings().keySet()));

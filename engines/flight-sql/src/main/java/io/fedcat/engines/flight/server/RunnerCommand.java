@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
+import io.fedcat.engines.flight.runner.Environment;
 import io.fedcat.engines.flight.runner.RunnerMain;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -40,7 +41,7 @@ record RunnerCommand(
     /** The variables that a runner gets: those of the system, and those by which the stores' own libraries find their way. */
     private static final Pattern PASSED_VARIABLES = Pattern.compile(
             "FEDCAT_ZONE|PATH|HOME|USER|LANG|LANGUAGE|TZ|TZDIR|JAVA_HOME|LOCPATH|LOCALE_ARCHIVE|GLIBC_TUNABLES|(?i:\\w+_proxy)"
-                    + "|(LC|LD|DYLD|MALLOC|SSL_CERT|AWS|GOOGLE|GCE|GCLOUD|CLOUDSDK|AZURE|IDENTITY|MSI|HADOOP)_\\w+|KRB5\\w+|PG(PASSFILE|SERVICEFILE|SYSCONFDIR)");
+                    + "|(LC|LD|DYLD|MALLOC|SSL_CERT|AWS|GOOGLE|GCE|GCLOUD|CLOUDSDK|HADOOP)_\\w+|KRB5\\w+|PG(PASSFILE|SERVICEFILE|SYSCONFDIR)");
 
     long maxResidentMib() {
         return limits.perQuery().memoryMib() + OVERHEAD_MIB;
@@ -72,8 +73,7 @@ record RunnerCommand(
                 .redirectError(Redirect.INHERIT);
         builder.environment()
                 .keySet()
-                .removeIf(
-                        name -> !PASSED_VARIABLES.matcher(name).matches() || StoreSecrets.AWS_KEYS.containsValue(name));
+                .removeIf(name -> !PASSED_VARIABLES.matcher(name).matches() || StoreSecrets.isSecret(name));
         byte[] line = (setup.apply(copies.room()).line() + "\n").getBytes(UTF_8);
         Process process = builder.start();
         try {
@@ -96,6 +96,7 @@ record RunnerCommand(
         options.addAll(classes.optionsFor(directory));
         options.addAll(List.of(
                 ArrowMemory.JVM_OPTION,
+                Environment.JVM_OPTION,
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xms64m",
                 "-Xmx%sm".formatted(Math.max(MIN_HEAP_MIB, limits.perQuery().memoryMib() / 2)),

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The server's access to the stores. A runner starts with none of it, and is given that of a location once the catalog has shown its caller a
@@ -36,12 +37,22 @@ final class StoreSecrets {
     /** Kafka and PostgreSQL can log in with those too, through a class that their settings name. */
     private static final Pattern USES_AWS = Pattern.compile("(?i)^s3|aws|amazon");
 
+    private static final Pattern USES_AZURE = Pattern.compile("(?i)^(abfs|wasb)|azure|microsoft|windows\\.net");
+
+    private static final Pattern AZURE_VARIABLES = Pattern.compile("(AZURE|IDENTITY|MSI)_\\w+");
+    private static final String AWS_CONTAINER_TOKEN = "AWS_CONTAINER_AUTHORIZATION_TOKEN";
+
     private final StoreSettings settings;
     private final Callers callers;
 
     StoreSecrets(StoreSettings settings, Callers callers) {
         this.settings = settings;
         this.callers = callers;
+    }
+
+    /** Whether it is one of AWS's that a runner does not start with. */
+    static boolean isSecret(String variable) {
+        return AWS_KEYS.containsValue(variable) || variable.equals(AWS_CONTAINER_TOKEN);
     }
 
     /** Answers one runner until it ends. */
@@ -62,23 +73,45 @@ final class StoreSecrets {
     }
 
     private Access grant(Access.Wish wish, Set<String> proven) {
-        Access all = new Access(new HashMap<>(), new HashMap<>());
+        Access all = new Access(new HashMap<>(), new HashMap<>(), new HashMap<>());
         for (String location : wish.locations()) {
             Map<String, Map<String, String>> own = settings.entriesFor(new Location(location));
-            Map<String, String> keys = !new Location(location).isLocal()
-                            && USES_AWS.matcher(new Location(location).scheme() + own.values())
-                                    .find()
-                    ? awsKeys()
-                    : Map.of();
-            if (!(own.isEmpty() && keys.isEmpty()) && !proven.contains(location)) {
+            Map<String, String> keys = uses(USES_AWS, new Location(location)) ? awsKeys() : Map.of();
+            Map<String, String> environment = variablesOf(new Location(location));
+            if (!(own.isEmpty() && keys.isEmpty() && environment.isEmpty()) && !proven.contains(location)) {
                 requireSourceAt(location, wish);
                 proven.add(location);
             }
             NamedVariables variables = new NamedVariables(settings.at(new Location(location)));
             own.forEach((prefix, some) -> all.settings().put(prefix, variables.putInto(some)));
             all.properties().putAll(keys);
+            all.variables().putAll(environment);
         }
         return all;
+    }
+
+    private boolean uses(Pattern cloud, Location location) {
+        return !location.isLocal()
+                && cloud.matcher(location.scheme()
+                                + settings.entriesFor(location).values())
+                        .find();
+    }
+
+    private Map<String, String> variablesOf(Location location) {
+        List<String> named = settings.entriesFor(location).values().stream()
+                .flatMap(some -> Stream.of(
+                        some.getOrDefault(StoreSettings.OWN_VARIABLES, "").split("[,\\s]+", -1)))
+                .toList();
+        boolean azure = uses(USES_AZURE, location)
+                || (!location.isLocal() && USES_AZURE.matcher(location.text()).find());
+        boolean aws = uses(USES_AWS, location);
+        Map<String, String> variables = new HashMap<>(System.getenv());
+        variables
+                .keySet()
+                .removeIf(name -> !(named.contains(name)
+                        || (azure && AZURE_VARIABLES.matcher(name).matches())
+                        || (aws && isSecret(name))));
+        return variables;
     }
 
     /** The newest cut needs no pin, for which there may be no room. Only a source that has gone since needs the query's own version. */
