@@ -16,4 +16,11 @@ In the driver's source, `AvaticaParameterBinder` sets the count of rows only if 
 | one `addBatch`, `executeBatch` | the same headers and bytes |
 | `Statement.executeUpdate` | the same headers and bytes |
 
-**Test.** `JdbcDriverIT.aBatchWithoutParametersLacksItsSize` and `aBatchWithoutParametersLooksLikeAPlainUpdate` hold the proof.
+A server's only choices before that call are the parameters and the columns that it announces. Both were tried with the driver:
+
+| Announced | Outcome |
+|---|---|
+| a parameter that the SQL lacks | Every `PreparedStatement.executeUpdate` without parameters fails in the driver, with a `NullPointerException`. |
+| a column that the SQL lacks | `Statement.executeUpdate` is then sent as a query, so a batch could be refused. But a query's reply has no count, so every plain update would lose its own. |
+
+**Test.** `aParameterThatTheSqlLacksFailsAPreparedUpdate`, `aColumnThatTheSqlLacksMakesAPlainUpdateAQuery`, `JdbcDriverIT.aBatchWithoutParametersLacksItsSize` and `aBatchWithoutParametersLooksLikeAPlainUpdate` hold the proof.

@@ -5,6 +5,7 @@ import static io.fedcat.cli.ForgedParameter.field;
 import static io.fedcat.cli.ForgedParameter.join;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.local.net.Port;
 import io.grpc.Metadata;
@@ -52,6 +53,12 @@ class JdbcDriverIT {
     private static final String SERVICE = "arrow.flight.protocol.FlightService";
     private static final List<Field> A_NUMBER = List.of(Field.nullable("$1", MinorType.FLOAT8.getType()));
 
+    private static final Program PLAIN_UPDATE = other -> {
+        try (Statement statement = other.getConnection().createStatement()) {
+            statement.executeUpdate("any");
+        }
+    };
+
     private interface Program {
         void run(PreparedStatement statement) throws SQLException;
     }
@@ -95,15 +102,35 @@ class JdbcDriverIT {
                 statement.executeBatch();
             }
         };
-        Program plain = other -> {
-            try (Statement statement = other.getConnection().createStatement()) {
-                statement.executeUpdate("any");
-            }
-        };
 
         assertThat(sentBy(List.of(), batch))
                 .anyMatch(call -> call.startsWith("DoPut"))
-                .isEqualTo(sentBy(List.of(), plain));
+                .isEqualTo(sentBy(List.of(), PLAIN_UPDATE));
+    }
+
+    @Test
+    void anUpdateThatIsRunAsAQueryLooksLikeAnyOther() throws IOException, SQLException {
+        Program query = other -> {
+            try (Statement statement = other.getConnection().createStatement()) {
+                assertThatThrownBy(() -> statement.executeQuery("any"))
+                        .hasMessageContaining("did not return a result set");
+            }
+        };
+
+        assertThat(sentBy(List.of(), query)).isEqualTo(sentBy(List.of(), PLAIN_UPDATE));
+    }
+
+    /** With such a parameter, a batch would have a size. */
+    @Test
+    void aParameterThatTheSqlLacksFailsAPreparedUpdate() {
+        assertThatThrownBy(() -> sentBy(A_NUMBER, PreparedStatement::executeUpdate))
+                .hasRootCauseInstanceOf(NullPointerException.class);
+    }
+
+    /** With such a column, only a batch would be sent as an update. But a query's reply has no count of changed rows. */
+    @Test
+    void aColumnThatTheSqlLacksMakesAPlainUpdateAQuery() {
+        assertThatThrownBy(() -> sentBy(A_NUMBER, List.of(), PLAIN_UPDATE)).hasStackTraceContaining("GetFlightInfo");
     }
 
     /** A server chooses only the type that it announces. */
@@ -151,11 +178,17 @@ class JdbcDriverIT {
     }
 
     private static List<String> sentBy(List<Field> parameters, Program... steps) throws IOException, SQLException {
+        return sentBy(List.of(), parameters, steps);
+    }
+
+    private static List<String> sentBy(List<Field> columns, List<Field> parameters, Program... steps)
+            throws IOException, SQLException {
         List<String> sent = new CopyOnWriteArrayList<>();
         byte[] type =
                 "type.googleapis.com/arrow.flight.protocol.sql.ActionCreatePreparedStatementResult".getBytes(UTF_8);
-        byte[] prepared =
-                join(field(1, "handle".getBytes(UTF_8)), field(3, new Schema(parameters).serializeAsMessage()));
+        byte[] prepared = join(
+                join(field(1, "handle".getBytes(UTF_8)), field(2, new Schema(columns).serializeAsMessage())),
+                field(3, new Schema(parameters).serializeAsMessage()));
         byte[] oneRow = {8, 1};
         Server recorder = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(ServerServiceDefinition.builder(SERVICE)
