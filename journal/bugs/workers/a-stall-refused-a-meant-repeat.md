@@ -13,4 +13,4 @@ A run's first commit after a success is refused on purpose, for its margin. If t
 
 **Cost.** One more read for each ingest.
 
-**What no fix can reach.** The clock may lose time between a process's start and its first call. The catalog then sees the same calls at the same stamps as from a process that was frozen for that long before the success, which must be refused. Run it again.
+[One case is left](a-repeat-that-starts-in-an-outage-is-refused.md).

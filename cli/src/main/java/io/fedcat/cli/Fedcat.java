@@ -21,6 +21,7 @@ import io.fedcat.cli.support.Connection;
 import io.fedcat.cli.support.Converters;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Failures;
+import io.fedcat.cli.support.RunEnd;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.UserText;
 import io.fedcat.cli.table.CutCommand;
@@ -131,7 +132,7 @@ public final class Fedcat {
     public static void runAndExit(List<Class<?>> commands, String... arguments) {
         ProcessDefaults.pin();
         RunStart.isThatOfTheProcess();
-        System.exit(run(
+        RunEnd.exit(run(
                 commands,
                 new PrintWriter(System.out, true, UTF_8),
                 new PrintWriter(System.err, true, UTF_8),

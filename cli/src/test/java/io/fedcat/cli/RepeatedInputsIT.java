@@ -394,6 +394,53 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
+    void aDoubleThatWasNeverAFloatIsComparedWhole() throws IOException {
+        create("id long; at double; kg float", "").text();
+        Path all = write(
+                "all.csv",
+                IntStream.range(0, 50_000)
+                        .mapToObj(n -> "1," + (1_799_300_000 + n) + "\n")
+                        .collect(joining("", "id,at\n", "x,\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        run("schema widen-column", table, "kg", "double").text();
+
+        run("ingest", table, write("next.csv", "id,at\n1,1799350001\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50001,1");
+    }
+
+    @Test
+    void aKeyThatAFailedIngestRepeatsRefusesNoOtherRow() throws IOException {
+        createWithARowStore();
+        Path all = write(
+                "all.csv",
+                IntStream.range(0, 50_000)
+                        .mapToObj(n -> n / 2 + ",p" + n + "\n")
+                        .collect(joining("", "id,port\n", "x,\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        run("correct", table, "--key=id=77", "--set=port=Aden").text();
+
+        run("ingest", table, write("next.csv", "id,port\n78,Busan\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50001,25000");
+    }
+
+    @Test
+    void aRowOfAFailedIngestIsKnownByItsKeyOnceACorrectionMayHaveChangedIt() throws IOException {
+        createWithARowStore();
+        run("ingest", table, write("early.csv", "id\n-1\n")).text();
+        Path all = write(
+                "all.csv", IntStream.range(0, 50_000).mapToObj(id -> id + "\n").collect(joining("", "id\n", "x\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        run("ingest", table, write("same-key.csv", "id,port\n78,Busan\n")).text();
+
+        run("correct", table, "--key=id=77", "--set=port=Aden").text();
+        assertThat(run("ingest --claim-ttl 1s", table, write("one.csv", "id\n77\n"))
+                        .err())
+                .contains("up to row 50000");
+        run("ingest", table, write("others.csv", "id\n-1\n50000\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50004,50002");
+    }
+
+    @Test
     void anIngestIsRecognisedInAnotherSpelling() throws IOException {
         create("id long; fee decimal(9,2); paid boolean", "").text();
         String rows = IntStream.range(0, 50_000)
@@ -419,11 +466,12 @@ class RepeatedInputsIT extends LoadedTables {
         }
     }
 
-    /** @param last the value of n in its last row */
     @Test
     void aRefusedInputLeavesTheNoteOfAPausedIngestAloneAndAnEarlierReleaseCanReadIt() throws IOException {
         create("id long", "").text();
         Path other = write("other.csv", "id\n-1\n-2\n0\n");
+        Path similar = write(
+                "similar.csv", IntStream.range(0, 100).mapToObj(id -> id + "\n").collect(joining("", "id\n", "-1\n")));
         List<String> notes = new ArrayList<>();
         Iterator<List<Map<String, ?>>> pipe = Stream.of(0, 100, 200)
                 .<List<Map<String, ?>>>map(first -> {
@@ -431,6 +479,8 @@ class RepeatedInputsIT extends LoadedTables {
                         client.progress(TableName.parse(table)).join().notes().forEach(note -> notes.add(note.note()));
                         assertThat(run("ingest --claim-ttl 1s", table, other).err())
                                 .contains("may repeat");
+                        assertThat(run("ingest --claim-ttl 1s", table, similar).err())
+                                .contains("a similar input");
                     }
                     return IntStream.range(first, first + 100)
                             .<Map<String, ?>>mapToObj(id -> Map.of("id", (long) id))
@@ -450,6 +500,16 @@ class RepeatedInputsIT extends LoadedTables {
         assertThat(notes.get(0)).contains("Upgrade this client", "Its traces are");
     }
 
+    private void createWithARowStore() throws IOException {
+        run("table create -f", write("table.yaml", """
+                table: %s
+                columns: [{name: id, type: long, key: true}, {name: port, type: string}]
+                sources: [{name: rows, kind: rows, lanes: 1, location: rows}]
+                """.formatted(table)), "--store-dir", home)
+                .text();
+    }
+
+    /** @param last the value of n in its last row */
     private Path large(String name, int first, int last, String codec) throws SQLException {
         return export(
                 name,

@@ -14,6 +14,10 @@ public final class RunStart {
         withTheProcess = true;
     }
 
+    static boolean isWithTheProcess() {
+        return withTheProcess;
+    }
+
     /** By {@link System#nanoTime}. In a process that runs many commands it is now, so ask before anything else. */
     public static long nanos() {
         long ageMs = withTheProcess ? ManagementFactory.getRuntimeMXBean().getUptime() : 0;

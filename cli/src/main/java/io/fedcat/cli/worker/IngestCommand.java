@@ -1,6 +1,7 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.RunEnd;
 import io.fedcat.cli.support.RunStart;
 import io.fedcat.cli.support.Text;
 import io.fedcat.model.schema.Schema;
@@ -164,6 +165,10 @@ public final class IngestCommand extends StoreCommand {
 
     /** Returns whether the output was written. */
     private boolean report(ResumableIngest ingest, String into, Table now) {
+        // The note is about to go, and a repeat would then double every row.
+        if (!RunEnd.outlastSignals()) {
+            return false;
+        }
         if (ingest.rowsFound() > 0) {
             note("an earlier run had written %s, which were not written again"
                     .formatted(Text.count(ingest.rowsFound(), "row")));

@@ -38,12 +38,12 @@ record Batch(List<? extends Map<String, ?>> rows, long skipped, long before) {
     }
 
     /** The {@link RowHash} of each row that fits. The others are refused before they are written. */
-    long[] hashes(Schema schema, boolean asFloats) {
+    long[] hashes(Schema schema, RowHash hash) {
         ColumnValues values = new ColumnValues(schema);
         return rows.stream()
                 .flatMapToLong(row -> {
                     try {
-                        return LongStream.of(RowHash.of(values.row(row), asFloats));
+                        return LongStream.of(hash.of(values.row(row)));
                     } catch (CatalogException misfit) {
                         return LongStream.empty();
                     }

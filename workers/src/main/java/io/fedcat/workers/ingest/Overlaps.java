@@ -1,6 +1,7 @@
 package io.fedcat.workers.ingest;
 
 import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.row.RowHash;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ final class Overlaps {
         private final Schema schema;
         private final Samples.Comparison samples;
         private @Nullable Set<Long> hashes;
-        private final Map<Boolean, long[]> ofValues = new HashMap<>();
+        private final Map<RowHash, long[]> ofValues = new HashMap<>();
 
         private Rows(Batch batch, Schema schema) {
             this.batch = batch;
@@ -49,9 +50,7 @@ final class Overlaps {
         }
 
         boolean haveOneOf(WrittenRows written) {
-            boolean asFloats = !written.wereWrittenUnder(schema);
-            return written.hasOneOf(
-                    ofValues.computeIfAbsent(asFloats, any -> batch.hashes(schema, asFloats)), asFloats);
+            return written.hasOneOf(schema, hash -> ofValues.computeIfAbsent(hash, any -> batch.hashes(schema, hash)));
         }
 
         /** By the few rows that the note itself tells of. */

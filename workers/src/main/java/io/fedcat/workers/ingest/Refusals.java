@@ -77,6 +77,13 @@ final class Refusals {
                                         : ". If this is another input, give it a name of its own with --id NAME"));
     }
 
+    /** The other ingest has kept its note, so a count of its rows holds only if it has ended. */
+    static StoreException mayStillRun(StoreException refusal) {
+        return new StoreException(
+                refusal.getMessage()
+                        + ". That ingest may only be waiting for its pipe. If it is still running, end it and repeat this command before you use --forget");
+    }
+
     /** Nothing can tell whether this input has rows of another. */
     static StoreException unreadable(Beginning earlier, StoreException why) {
         return new StoreException(

@@ -87,18 +87,13 @@ final class Start {
         IngestNotes seen = notes;
         for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held, seen))) {
             try {
+                if (mayWaitForItsPipe(similar.says())) {
+                    throw Refusals.mayStillRun(
+                            refusalFor(requireReliable(similar, notes).says()));
+                }
                 HeldNote settled = takeOver(similar, notes);
                 if (!settled.says().wroteNothing()) {
-                    Beginning other = settled.says().beginning();
-                    // That input's count of rows would then skip the wrong ones of this.
-                    throw other.samples()
-                                            .haveMovedIn(
-                                                    input.batch(),
-                                                    other.digests().rows(),
-                                                    table.schema())
-                                    && other.skipped() == input.skipped()
-                            ? Refusals.overlaps(settled.says(), input.batch(), input.batch())
-                            : Refusals.differs(settled.says());
+                    throw refusalFor(settled.says());
                 }
                 remove(settled);
             } catch (StoreException refusal) {
@@ -108,6 +103,20 @@ final class Start {
         }
         seekOthers(notes, posted);
         return own;
+    }
+
+    /** Such a run shows no sign of life, yet may be another job's. Taking its note would end it. */
+    private static boolean mayWaitForItsPipe(IngestNote other) {
+        return other.beginning().path() == null && other.done() != null && other.pending() == null;
+    }
+
+    private StoreException refusalFor(IngestNote similar) {
+        Beginning other = similar.beginning();
+        // That input's count of rows would then skip the wrong ones of this.
+        return other.samples().haveMovedIn(input.batch(), other.digests().rows(), table.schema())
+                        && other.skipped() == input.skipped()
+                ? Refusals.overlaps(similar, input.batch(), input.batch())
+                : Refusals.differs(similar);
     }
 
     /** It follows {@link #takeNote}. */

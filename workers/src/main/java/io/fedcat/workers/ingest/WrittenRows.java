@@ -5,6 +5,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.verify.SharedKeys;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -23,13 +24,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes of all the rows that an unfinished ingest wrote, read from wherever the table has them now. */
+/**
+ * Hashes of all the rows that an unfinished ingest wrote, read from wherever the table has them now. A correction leaves nothing of a row
+ * but its key, so in a table that has had one they are compared by that, provided that it tells them apart.
+ */
 final class WrittenRows {
     /** A hash takes 8 bytes, and twice as many again while they are collected and sorted. */
     private static final long MOST = Runtime.getRuntime().maxMemory() / 64;
@@ -39,6 +45,8 @@ final class WrittenRows {
     private final long schemaId;
     private final Function<LaneVector, Footprint> footprint;
     private long @Nullable [] sorted;
+    private boolean byKeys;
+    private Set<Integer> widened = Set.of();
     private @Nullable StoreException failure;
 
     /** @param footprint is given the ends of the target's lanes */
@@ -71,7 +79,7 @@ final class WrittenRows {
     }
 
     /** @throws StoreException if they cannot be read, or are too many for the heap */
-    private static long[] read(Stores stores, Table table, String source, Footprint footprint, boolean asFloats) {
+    private static long[] read(Stores stores, Table table, String source, Footprint footprint, RowHash hash) {
         if (footprint.ranges().stream().mapToDouble(LaneRange::length).sum() > MOST) {
             throw new StoreException("they may be more than the %s that this heap can compare".formatted(MOST));
         }
@@ -85,38 +93,61 @@ final class WrittenRows {
                 Projection columns = Projection.all(table, holder).asking(Undecodable.PASS_OVER_MISFITS);
                 footprint.ranges().stream()
                         .flatMap(range -> shownOf(range, holder).stream())
-                        .forEach(range ->
-                                add(stores.log(table, holder).batches(range, columns), origins, asFloats, hashes));
+                        .forEach(
+                                range -> add(stores.log(table, holder).batches(range, columns), origins, hash, hashes));
             } else if (holder.kind() != SourceKind.LOG && !holder.showsAttachedTable()) {
                 try (Stream<Split> splits = scan.splits(stores, holder)) {
                     splits.filter(split -> !(split instanceof Split.OfFile file) || origins.mostIn(file.file()) > 0)
-                            .forEach(split -> add(scan.stored(stores, split), origins, asFloats, hashes));
+                            .forEach(split -> add(scan.stored(stores, split), origins, hash, hashes));
                 }
             }
         }
         return hashes.build().sorted().toArray();
     }
 
-    /** The first call reads them. It is true after a failure, which matters only if the ingest turns out to be abandoned. */
-    boolean hasOneOf(long[] others, boolean asFloats) {
+    /**
+     * The first call reads them. It is true after a failure, which matters only if the ingest turns out to be abandoned.
+     *
+     * @param others gives the hashes of other rows, which have this schema
+     */
+    boolean hasOneOf(Schema schema, Function<RowHash, long[]> others) {
         if (sorted == null && failure == null) {
             try {
-                Table now = withUnpublished(context.stores(), new TableClient(context).table(), target);
-                LaneVector ends = now.find(target)
-                        .filter(found -> found.kind() != SourceKind.FILES)
-                        .map(found -> found.lanes().end())
-                        .orElse(LaneVector.EMPTY);
-                sorted = read(context.stores(), now, target, footprint.apply(ends), asFloats);
+                sorted = readAll();
             } catch (StoreException e) {
                 failure = e;
             }
         }
         long[] hashes = sorted;
-        return hashes == null || Arrays.stream(others).anyMatch(hash -> Arrays.binarySearch(hashes, hash) >= 0);
+        return hashes == null
+                || Arrays.stream(others.apply(RowHash.of(schema, byKeys, widened)))
+                        .anyMatch(hash -> Arrays.binarySearch(hashes, hash) >= 0);
     }
 
-    boolean wereWrittenUnder(Schema schema) {
-        return schema.id() == schemaId;
+    private long[] readAll() {
+        TableClient catalog = new TableClient(context);
+        Table now = withUnpublished(context.stores(), catalog.table(), target);
+        Footprint all = footprint.apply(now.find(target)
+                .filter(found -> found.kind() != SourceKind.FILES)
+                .map(found -> found.lanes().end())
+                .orElse(LaneVector.EMPTY));
+        widened = now.sources().stream()
+                .flatMap(source -> source.mapping().stream())
+                .filter(field -> field.keptFrom() != null && field.since() > schemaId)
+                .map(Field::column)
+                .collect(Collectors.toSet());
+        // In a keyed table a row replaces the other of its key, and doubles nothing.
+        if (!now.keyed()
+                && catalog.rowCounts()
+                        .filter(counts -> counts.correctedAt() > schemaId)
+                        .isPresent()) {
+            long[] keys = read(context.stores(), now, target, all, RowHash.of(now.schema(), true, widened));
+            byKeys = IntStream.range(1, keys.length).allMatch(at -> keys[at] != keys[at - 1]);
+            if (byKeys) {
+                return keys;
+            }
+        }
+        return read(context.stores(), now, target, all, RowHash.of(now.schema(), false, widened));
     }
 
     void requireNoFailure(Beginning earlier) {
@@ -134,13 +165,13 @@ final class WrittenRows {
                         shown.onFrom(Math.max(shown.from(), range.from())).upTo(Math.min(shown.to(), range.to())));
     }
 
-    private static void add(BatchReader batches, DeadSet origins, boolean asFloats, LongStream.Builder hashes) {
+    private static void add(BatchReader batches, DeadSet origins, RowHash hash, LongStream.Builder hashes) {
         try (batches) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
                 IntStream.range(0, batch.size())
                         .mapToObj(batch::row)
                         .filter(row -> origins.contains(row.origin()))
-                        .forEach(row -> hashes.add(RowHash.of(row.values(), asFloats)));
+                        .forEach(row -> hashes.add(hash.of(row.values())));
             }
         }
     }
