@@ -40,7 +40,7 @@ Equal bytes may be a repeat, a renamed file, a copy or another day's rows.
 | Option | Outcome |
 |---|---|
 | The path alone | Every renamed directory would be refused. Not built. |
-| The name, or a name like `calls (1).csv` | Days' directories have files of one name, and a browser numbers the next day's download too. Later built for a numbered name in the same directory, as 30b91500's guide has it. The README lists what that leaves. |
+| The name, or a name like `calls (1).csv` | Days' directories have files of one name, and a browser numbers the next day's download too. It was built for a numbered name in the same directory, and [taken out again](../bugs/workers/a-load-took-a-numbered-name-for-a-copy.md). |
 | The time of writing | One job writes several files within a tick of the clock. Not built. |
 | The real path, or else the inode with that time | Chosen, from level 15. An archive's files share a time of whole seconds, and may get one inode in turn, so those also need the time of the inode's creation, or of its last change where none is kept. |
 

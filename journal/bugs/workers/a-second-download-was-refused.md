@@ -13,3 +13,5 @@ Found by running the script of an earlier bug again.
 **Test.** `RepeatedInputsIT.aFileThatIsNamedAsTheCopyOfItsNeighbourIsSkipped`.
 
 **Cost.** Another day's download of the very same bytes looks alike. The load says that it skipped a file, and `--copies load` adds it.
+
+**Undone,** since [that dropped rows](a-load-took-a-numbered-name-for-a-copy.md).

@@ -348,13 +348,17 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
-    void aFileThatIsNamedAsTheCopyOfItsNeighbourIsSkipped() throws IOException {
+    void aSecondDownloadOfEqualBytesIsRefusedUntilItsMeaningIsGiven() throws IOException {
         create("id long", "").text();
         load(write("in/a.csv", "id\n1\n")).text();
-        assertThat(load(write("in/a (1).csv", "id\n1\n")).text()).startsWith("Loaded 0 rows");
-        load(home.resolve("in")).text();
-        load(write("in/b (1).csv", "id\n1\n")).assertFailed(ExitCode.REFUSED, "--copies skip");
+        Path next = write("in/a (1).csv", "id\n1\n");
+        load(next).assertFailed(ExitCode.REFUSED, "a (1).csv equals");
+        load(home.resolve("in")).assertFailed(ExitCode.REFUSED, "in/a.csv");
+        load(next, "--copies=skip").text();
         assertThat(sql(COUNTS)).containsExactly("1,1");
+        load(next, "--copies=load").text();
+        load(home.resolve("in")).text();
+        assertThat(sql(COUNTS)).containsExactly("2,1");
     }
 
     @Test

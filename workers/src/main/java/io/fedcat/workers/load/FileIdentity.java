@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.temporal.ChronoField;
-import java.util.regex.Pattern;
 
 /**
  * What tells a file from another with equal bytes. Two are the same file if either digest is equal.
@@ -16,9 +15,6 @@ import java.util.regex.Pattern;
 record FileIdentity(String path, String node) {
     /** It is compared only between files of equal bytes. */
     private static final int LENGTH = 6;
-
-    private static final Pattern MARK_OF_A_COPY =
-            Pattern.compile("( ?\\(\\d{1,3}\\)| - Copy| copy| \\(copy\\))(?=\\.)");
 
     /** Nothing tells one pipe from another. */
     static final FileIdentity OF_A_PIPE = new FileIdentity(digestOf(LoadedFile.PIPE), digestOf(LoadedFile.PIPE));
@@ -40,17 +36,6 @@ record FileIdentity(String path, String node) {
         return created instanceof FileTime time && time.toMillis() > 0 && !time.equals(written)
                 ? created
                 : Files.getAttribute(file, "unix:ctime");
-    }
-
-    /** Whether it lies beside an equal file, under the name that a browser or a file manager gives a copy of that. */
-    static boolean isNamedAsACopy(Path file) {
-        Path original = file.resolveSibling(
-                MARK_OF_A_COPY.matcher(String.valueOf(file.getFileName())).replaceFirst(""));
-        try {
-            return !original.equals(file) && Files.isRegularFile(original) && Files.mismatch(original, file) < 0;
-        } catch (IOException cannotTell) {
-            return false;
-        }
     }
 
     static FileIdentity parse(String text) {

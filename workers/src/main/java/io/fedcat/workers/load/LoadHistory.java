@@ -140,9 +140,7 @@ public final class LoadHistory {
      */
     List<Section> left() {
         copies.forEach((copy, original) -> {
-            if (options.copies() == Load.Copies.REFUSE
-                    && copy.hasRows(schema)
-                    && !FileIdentity.isNamedAsACopy(copy.path())) {
+            if (options.copies() == Load.Copies.REFUSE && copy.hasRows(schema)) {
                 throw ErrorCode.PROGRESS_CHANGED.exception(
                         "expected each new file to differ from the loaded ones; found that %s equals %s, and one of them was loaded before. Add --copies skip if it is a copy, or --copies load if its rows are meant once more",
                         copy.path(), original);
