@@ -12,6 +12,7 @@ import io.fedcat.stores.Revision;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.postgres.PostgresDatabase;
 import io.fedcat.stores.jdbc.sql.Database;
@@ -71,6 +72,7 @@ class HostilePostgresLongIT extends SqlStoreContract {
             "preferQueryMode", "simple",
             "prepareThreshold", "1",
             "autosave", "always",
+            "fedcat.variables", "FOR_NO_DRIVER",
             "binaryTransfer", "false",
             "stringtype", "unspecified",
             "defaultRowFetchSize", "1000"));
@@ -212,6 +214,30 @@ class HostilePostgresLongIT extends SqlStoreContract {
         assertThatThrownBy(() -> open().stage(new Revision(3, 0, 5, 2, List.of(), List.of()), wider.all()))
                 .hasMessageContaining("did not give back the bookkeeping");
         assertThat(scan(SHOWN)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE fields SET state = repeat('x', 80000000)",
+                "ALTER TABLE lane ADD more text; UPDATE lane SET more = repeat('x', 80000000)"
+            })
+    void bookkeepingThatIsLongerThanTheHeapFailsOnlyItsScan(String change, @TempDir Path own) throws IOException {
+        fill();
+        tamper(change);
+
+        assertTooLargeForASmallHeap(own);
+    }
+
+    @Test
+    void aRoleWithoutGrantsIsToldOfThemAndOfNoLoss() {
+        fill();
+        administer("CREATE ROLE stranger LOGIN PASSWORD 'tenant'");
+        settings.put("user", "stranger");
+
+        assertThatThrownBy(() -> scan(SHOWN))
+                .isNotInstanceOf(MissingDataException.class)
+                .hasMessageContaining("Grant it USAGE");
     }
 
     @Test

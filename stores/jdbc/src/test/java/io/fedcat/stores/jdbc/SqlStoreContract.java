@@ -216,6 +216,11 @@ abstract class SqlStoreContract extends RowStoreContract {
     void aRowThatIsLongerThanTheHeapFailsOnlyItsScan(@TempDir Path dir) throws SQLException, IOException {
         fill();
         tamper("UPDATE versions SET c2 = %s WHERE fedcat_position = 3".formatted(textOfLength(80_000_000)));
+
+        assertTooLargeForASmallHeap(dir);
+    }
+
+    final void assertTooLargeForASmallHeap(Path dir) throws IOException {
         Path table = Files.write(dir.resolve("table.json"), Json.write(events().table()));
         Map<String, String> own =
                 settings().at(Tenancy.of(events().table(), events().source()).location());

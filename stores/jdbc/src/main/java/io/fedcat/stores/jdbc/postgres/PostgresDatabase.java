@@ -87,12 +87,24 @@ public final class PostgresDatabase implements Database {
                 Sessions.execute(connection, BEGIN_READ.formatted(idle, 2 * idle));
             } catch (SQLException e) {
                 if (UNDEFINED_TABLE.equals(e.getSQLState())) {
-                    throw new MissingDataException("expected the schema " + schemaOf(lane) + "; found none");
+                    connection.rollback();
+                    throw whyUnseen(connection, schemaOf(lane));
                 }
                 throw e;
             }
             return query.apply(connection);
         });
+    }
+
+    /** The search path passes over a schema that the role may not use. Its rows are there, so no salvage may give them up. */
+    private static StoreException whyUnseen(Connection connection, String schema) throws SQLException {
+        String denied =
+                "SELECT count(*) FROM pg_namespace WHERE nspname = '%s' AND NOT has_schema_privilege(oid, 'USAGE')";
+        return number(connection, denied.formatted(schema)) > 0
+                ? new StoreException(
+                        "this role may not use the schema %s. Grant it USAGE on that, and SELECT on its tables"
+                                .formatted(schema))
+                : new MissingDataException("expected the schema " + schema + "; found none");
     }
 
     /** A page that is still on its way over a slow link looks like an idle reader. So a try may idle twice as long as the last one took. */

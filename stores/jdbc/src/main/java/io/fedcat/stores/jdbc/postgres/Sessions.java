@@ -6,6 +6,8 @@ import io.fedcat.stores.Address;
 import io.fedcat.stores.StoreAnswers;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.RowLength;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -35,6 +37,10 @@ final class Sessions implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final int MAX_CONNECTIONS = 16;
+
+    /** The driver keeps a whole result, and a database's owner can make any value huge. A page of rows stays below this. */
+    private static final long MAX_RESULT_BYTES =
+            Math.max(Runtime.getRuntime().maxMemory() / 8, RowLength.MAX_FETCHED_BYTES + 2L * BatchMemory.BATCH_BYTES);
 
     /** A connection that is silent for this long may be lost, and its transaction runs again on another. */
     private static final Duration FIRST_SILENCE = Duration.ofSeconds(20);
@@ -129,6 +135,13 @@ final class Sessions implements AutoCloseable {
                 StoreAnswers.noteOne();
                 return result;
             } catch (SQLException e) {
+                if (String.valueOf(e.getMessage()).contains("maxResultBuffer")) {
+                    // The driver reports it as a lost connection.
+                    throw new StoreException(
+                            "a result from the schema %s is too large. Give the process a larger heap"
+                                    .formatted(schema),
+                            e);
+                }
                 if (!hasFailed) {
                     // A process that was frozen has lost its session, and deserves another however long it was away.
                     hasFailed = true;
@@ -211,6 +224,7 @@ final class Sessions implements AutoCloseable {
         driver.setTcpKeepAlive(true);
         driver.setSocketTimeout((int) FIRST_SILENCE.toSeconds());
         driver.setReWriteBatchedInserts(true);
+        driver.setMaxResultBuffer(Long.toString(MAX_RESULT_BYTES));
         try {
             for (Map.Entry<String, String> setting : settings.entrySet()) {
                 driver.setProperty(setting.getKey(), setting.getValue());
