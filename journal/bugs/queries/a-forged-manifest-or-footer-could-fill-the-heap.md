@@ -22,4 +22,7 @@ By the estimate, 2 GiB allow about a million files in one manifest, or 6 million
 If over 85% is used, and over 75% after a collection, that read fails. A limit on the files of a table would have refused the large histories that queries skip through.
 The test is `ForgedFilesTest.manifestsThatFillTheHeapOnlyTogetherAreRefused`. In a process that is so full, a sound table's read can fail too.
 
-**Still open.** By reading the code: what the front builds from manifests that just pass is not counted, and neither are large footers that are decoded at the same time. DuckDB's own memory is outside the heap.
+Every `HeapBudget` now also looks at the heap for each 64th of it that its file takes, before it allocates. That covers footers, tails and pages. Near the limit, a thread first waits 50 ms for what others were allowed.
+The test is `footersThatFillTheHeapOnlyTogetherAreRefused`, on one thread.
+
+**Still open.** By reading the code: what the front builds from manifests that just pass is not counted. DuckDB's own memory is outside the heap.

@@ -13,3 +13,5 @@ Found by an earlier check of the promises.
 **Test.** `AttachedFieldsTest.aDecimalInSplitBytesIsRead`.
 
 **Cost.** Such files are read through Java. [Nanoseconds in them](nanoseconds-beside-split-bytes-failed.md) were mended later.
+
+**A struct without any of its fields** was refused in such a file at first. The decoder now takes its nulls from one of the fields that the file does have. The same test covers it.

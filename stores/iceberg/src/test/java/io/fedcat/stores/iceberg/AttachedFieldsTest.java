@@ -327,6 +327,17 @@ class AttachedFieldsTest {
                         .flatMap(data -> files.batches(data, own.all()).rows().toList().stream())
                         .map(row -> row.get(2) + " " + row.get(3)))
                 .containsOnly("2020-01-01T00:00:00.000001 {left=2020-01-01T00:00:00.000001}");
+
+        theirs.table()
+                .updateSchema()
+                .addColumn("stop", "quay", Types.StringType.get())
+                .commit();
+        own = own.drop("stop").add(4, "stop", "struct<quay: string>");
+        attach();
+        assertThat(files.list(own.source().files(), own.all(), own.all())
+                        .flatMap(data -> files.batches(data, own.all()).rows().toList().stream())
+                        .map(row -> String.valueOf(row.get(3))))
+                .containsExactly("{quay=null}", "{quay=null}");
     }
 
     @Test

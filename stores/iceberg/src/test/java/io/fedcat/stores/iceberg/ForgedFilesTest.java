@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.BoundedThrift;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.FooterCheck;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +78,16 @@ class ForgedFilesTest {
     }
 
     private static void read(String path) {
-        if (path.endsWith(".parquet")) {
+        if (path.endsWith(".many.parquet")) {
+            List<FileMetaData> all = new ArrayList<>();
+            while (all.size() < 1000) {
+                try (InputStream in = Files.newInputStream(Path.of(path))) {
+                    all.add(BoundedThrift.readFooter(new BufferedInputStream(in), HUGE, new HeapBudget(path)));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        } else if (path.endsWith(".parquet")) {
             FooterCheck.fingerprint(IO.newInputFile(path));
         } else if (path.endsWith(".many.avro")) {
             List<DataFile> all = new ArrayList<>();
@@ -131,6 +145,14 @@ class ForgedFilesTest {
     void manifestsThatFillTheHeapOnlyTogetherAreRefused() throws IOException {
         expected.put(manifest("one-of.many", "deflate", "a".repeat(20_000), 100), TOO_LARGE);
         expected.put(manifest("sound", "deflate", "a.parquet", 1), FITS);
+
+        assertOutcomes();
+    }
+
+    @Test
+    void footersThatFillTheHeapOnlyTogetherAreRefused() throws IOException {
+        expected.put(Files.write(dir.resolve("one-of.many.parquet"), footerOf(50_000)), TOO_LARGE);
+        expected.put(parquet("alone.parquet", footerOf(50_000), 0), FITS);
 
         assertOutcomes();
     }

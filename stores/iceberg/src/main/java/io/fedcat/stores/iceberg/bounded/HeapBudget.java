@@ -15,6 +15,7 @@ public final class HeapBudget {
 
     private final String path;
     private long left = MAX_BYTES;
+    private long leftAtLastLook = MAX_BYTES;
 
     public HeapBudget(String path) {
         this.path = path;
@@ -30,6 +31,10 @@ public final class HeapBudget {
             throw new TooLargeException(path, MAX_BYTES);
         }
         left -= Math.max(0, bytes);
+        if (leftAtLastLook - left >= HeapRoom.LOOK_EVERY) {
+            leftAtLastLook = left;
+            HeapRoom.requireBefore(bytes, path);
+        }
     }
 
     /** Reads to the end, and takes twice the length, since the bytes are gathered in pieces and then joined. */

@@ -30,11 +30,6 @@ final class DecodedGroup implements BatchReader {
                 .map(stored -> ids.indexOf(stored.element().getField_id()))
                 .toList();
 
-        if (footer.metadata().getSchema().stream()
-                .anyMatch(element -> element.getName().equals(StoredShape.WITNESS))) {
-            throw new MisfitFileException(
-                    "expected a file with BYTE_STREAM_SPLIT to have some of each struct's fields. Have the owner rewrite it");
-        }
         this.types = fields.stream().map(FileField::type).toList();
         this.absent = IntStream.range(0, ids.size())
                 .boxed()
@@ -45,7 +40,8 @@ final class DecodedGroup implements BatchReader {
                 .mapToLong(RowGroup::getNum_rows)
                 .sum();
         try {
-            this.rows = new AnyRowGroups(copy, name -> name.startsWith(NestedFit.UNREAD))
+            this.rows = new AnyRowGroups(
+                            copy, name -> name.startsWith(NestedFit.UNREAD) || name.equals(StoredShape.WITNESS))
                     .read(group, places.stream().mapToInt(Integer::intValue).toArray(), types, DecodedGroup::fit);
         } catch (IOException e) {
             throw unreadable(e);

@@ -25,6 +25,7 @@ final class FieldDecoder {
 
     private final Setter setter;
     private final boolean repeats;
+    private final boolean hasOnlyAWitness;
     private final int definition;
     private final int repetition;
     private final FieldDecoder[] children;
@@ -45,6 +46,7 @@ final class FieldDecoder {
         this.children = children;
         this.chunks = chunks;
         this.setter = setter;
+        this.hasOnlyAWitness = Arrays.stream(children).allMatch(child -> child.chunks.length == 0);
     }
 
     /** For a field that the file lacks. */
@@ -67,6 +69,17 @@ final class FieldDecoder {
                 repetition,
                 children.toArray(FieldDecoder[]::new),
                 children.stream().flatMap(child -> Arrays.stream(child.chunks)).toArray(ChunkDecoder[]::new),
+                ChunkDecoder::copyTo);
+    }
+
+    /** For a struct of which the file has only other fields. One of those tells where the struct is null. */
+    static FieldDecoder ofNullFields(int definition, int repetition, List<FieldDecoder> nulls, ChunkDecoder witness) {
+        return new FieldDecoder(
+                false,
+                definition,
+                repetition,
+                nulls.toArray(FieldDecoder[]::new),
+                new ChunkDecoder[] {witness},
                 ChunkDecoder::copyTo);
     }
 
@@ -142,5 +155,10 @@ final class FieldDecoder {
                 children[i].read(column.child(i), entry);
             }
         } while (repeats && chunks[0].nextRepetition() == repetition);
+        if (hasOnlyAWitness) {
+            do {
+                chunks[0].advance();
+            } while (chunks[0].nextRepetition() > repetition);
+        }
     }
 }

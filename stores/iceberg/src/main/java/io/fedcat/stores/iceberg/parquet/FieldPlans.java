@@ -94,7 +94,20 @@ final class FieldPlans {
         }
         return all(children)
                 .filter(found -> hasDistinctNames && unused.keySet().stream().allMatch(isUnread))
-                .map(found -> FieldDecoder.ofGroup(false, definition, repetition, found));
+                .map(found -> unused.size() == field.children().size()
+                        ? FieldDecoder.ofNullFields(
+                                definition, repetition, found, firstChunkIn(field, definition, repetition))
+                        : FieldDecoder.ofGroup(false, definition, repetition, found));
+    }
+
+    /** The levels are those of one value of the field that is not null. */
+    private ChunkDecoder firstChunkIn(StoredField field, int definition, int repetition) {
+        if (field.children().isEmpty()) {
+            return chunks.of(field.element(), definition, repetition);
+        }
+        StoredField first = field.children().get(0);
+        boolean mayLack = first.isRepeated() || first.element().getRepetition_type() == FieldRepetitionType.OPTIONAL;
+        return firstChunkIn(first, definition + (mayLack ? 1 : 0), repetition + (first.isRepeated() ? 1 : 0));
     }
 
     private static Optional<FieldDecoder> repeating(
