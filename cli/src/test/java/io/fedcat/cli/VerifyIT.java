@@ -227,6 +227,18 @@ class VerifyIT extends OnOneNode {
     }
 
     @Test
+    void aLogThatReturnsBeyondItsDiscardedRecordsHasOnlyItsOldGap() throws IOException {
+        handOff(0, 5, 6);
+        run("table detach --discard", context.table(), "log").text();
+        Path spec = Files.writeString(
+                home.resolve("spec.yaml"),
+                "{name: log, kind: log, lanes: 1, start: [10], location: '%s'}".formatted(home.resolve("log")));
+        run("table attach", context.table(), "-f", spec).text();
+
+        assertThat(faults()).contains("gap: 1 row");
+    }
+
+    @Test
     void aRowStoreMayNotRepeatTheOriginsOfADetachedLog() throws IOException {
         handOff(0, 10, 10);
         run("table detach", context.table(), "log").text();

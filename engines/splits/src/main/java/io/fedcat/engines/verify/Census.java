@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Counts which origins a scan has met, and keeps its findings. It is safe for any number of threads. */
@@ -42,6 +43,9 @@ final class Census {
     /** By log, how many of its skipped positions have been passed over. */
     private final Map<String, Long> unpublished = new HashMap<>();
 
+    /** By log, how many positions have been passed over that count as skipped unless they were published and then discarded. */
+    private final Map<String, Long> perhapsUnpublished = new HashMap<>();
+
     private final Map<String, Long> rows = new LinkedHashMap<>();
     private final Map<Kind, List<Finding>> listed = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> affected = new EnumMap<>(Kind.class);
@@ -62,8 +66,12 @@ final class Census {
     }
 
     /** Call it after the scan, and before any dead origin. A log that returns under a new name has some below its start. */
-    synchronized void passOverUnpublished(RowCounts counts) {
+    synchronized void passOverUnpublished(RowCounts counts, boolean salvaged) {
         for (Source log : table.sources()) {
+            // A salvage also has a log return beyond some records, but those were lost.
+            if (log.kind() == SourceKind.LOG && hadNamesake(log, counts) && !salvaged) {
+                IntStream.range(0, log.lanes().count()).forEach(lane -> passOverDiscarded(log, lane, counts));
+            }
             for (int lane = 0;
                     log.kind() == SourceKind.LOG
                             && !hadNamesake(log, counts)
@@ -78,6 +86,35 @@ final class Census {
                             log.name(), Math.max(0, first - counts.firstCounted(log.name(), lane)), Long::sum);
                 }
             }
+        }
+    }
+
+    /** No row entered between where a log was left and where it returned. The catalog keeps the latter only for the last such return. */
+    private void passOverDiscarded(Source log, int number, RowCounts counts) {
+        long returned = attachedAt(log, number, counts);
+        List<Long> leftAt = counts.formerSources().stream()
+                .filter(former -> former.name().equals(log.name())
+                        && number < former.takenBelow().size())
+                .map(former -> former.takenBelow().get(number))
+                .filter(left -> left < returned)
+                .sorted()
+                .toList();
+        Lane lane = new Lane(log.name(), number);
+        for (Run hole : runsOf(lane).holesBelow(returned)) {
+            leftAt.stream()
+                    .filter(left -> left >= hole.from() && left < hole.to())
+                    .reduce(Math::max)
+                    .ifPresent(left -> {
+                        Run between = new Run(left, hole.to());
+                        runsOf(lane).add(between);
+                        perhapsUnpublished.merge(log.name(), between.to() - left, Long::sum);
+                        if (left < leftAt.get(leftAt.size() - 1)) {
+                            report(
+                                    Kind.UNCERTAIN,
+                                    between.to() - left,
+                                    lane.describe(between) + " may have been discarded when the log was detached");
+                        }
+                    });
         }
     }
 
@@ -195,7 +232,8 @@ final class Census {
         long mayBeDead = table.keyed() || source.setsAside() || table.edits().setAside() > 0 || salvaged
                 ? Math.min(skipped, deadAndGone.getOrDefault(source.name(), 0L))
                 : 0;
-        long inDoubt = Math.min(trimmed, Math.max(0, unexplained) - (skipped - mayBeDead)) - Math.max(0, lost);
+        long surelySkipped = Math.max(0, skipped - mayBeDead - perhapsUnpublished.getOrDefault(source.name(), 0L));
+        long inDoubt = Math.min(trimmed, Math.max(0, unexplained) - surelySkipped) - Math.max(0, lost);
         if (inDoubt > 0) {
             report(
                     salvaged ? Kind.GAP : Kind.UNCERTAIN,

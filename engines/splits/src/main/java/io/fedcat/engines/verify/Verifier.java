@@ -92,7 +92,7 @@ public final class Verifier {
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
         table.editStore().ifPresent(verifier::checkBadRecords);
-        verifier.census.passOverUnpublished(counts);
+        verifier.census.passOverUnpublished(counts, salvaged);
         verifier.dead.forEach(verifier.census::sawDead);
         return verifier.census.conclude(stores, counts, salvaged);
     }
