@@ -98,7 +98,7 @@ final class ChunkDecoder {
         while (row == rows && valuesLeft > 0) {
             readPage();
         }
-        return row == rows ? 0 : (int) repetitions[row];
+        return row == rows || maxRepetition == 0 ? 0 : (int) repetitions[row];
     }
 
     /** How many of the next rows of a field at the top, up to a limit, lie in one page and take about so many bytes at most. It is at least one. */
