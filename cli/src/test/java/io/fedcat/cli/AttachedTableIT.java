@@ -17,6 +17,8 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.attach.ColumnMatcher;
+import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.Editor;
 import io.fedcat.workers.edit.RowChanges;
@@ -39,6 +41,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -131,18 +134,8 @@ class AttachedTableIT extends OnOneNode {
 
     @Test
     void aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog() throws IOException, SQLException {
-        HttpServer rest = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        rest.createContext("/", call -> {
-            String metadata =
-                    ((HasTableOperations) theirs).operations().current().metadataFileLocation();
-            try (call) {
-                call.sendResponseHeaders(200, 0);
-                call.getResponseBody().write(Json.write(Map.of("metadata-location", metadata)));
-            }
-        });
-        rest.start();
-        String follow = "table attach-iceberg port.calls old.calls --replace --follow --rest http://127.0.0.1:"
-                + rest.getAddress().getPort();
+        HttpServer rest = ownersCatalog();
+        String follow = followOf(rest);
         try (Stores stores = new Stores()) {
             LakeFollower follower = new LakeFollower(
                     WorkerContext.of(client, stores, TableName.parse(CALLS), "follower"), "history", Duration.ZERO);
@@ -481,6 +474,11 @@ class AttachedTableIT extends OnOneNode {
     void aFlippedBitInAPageWithoutACrcFailsTheQueryUntilItIsRestored() throws IOException, SQLException {
         IcebergTables.append(home, theirs, 3, "Tema");
         attach("--replace --accept-other-rows").text();
+
+        assertAFlippedBitFailsTheQuery();
+    }
+
+    private void assertAFlippedBitFailsTheQuery() throws IOException {
         Path file = Path.of(theirs.location(), "data/port=Tema/0.parquet");
         byte[] sound = Files.readAllBytes(file);
         byte[] flipped = sound.clone();
@@ -490,6 +488,67 @@ class AttachedTableIT extends OnOneNode {
         run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "damaged");
         Files.write(file, sound);
         assertThat(run("sql --csv", "FROM port.calls").text()).contains("3,Tema");
+    }
+
+    @Test
+    void aFollowerTakesTheChecksumsThatAnEarlierReleaseDidNotUnlessNoneAreWanted() throws IOException, SQLException {
+        HttpServer rest = ownersCatalog();
+        try (Stores stores = new Stores()) {
+            LakeFollower follower = new LakeFollower(
+                    WorkerContext.of(client, stores, TableName.parse(CALLS), "follower"), "history", Duration.ZERO);
+            run(followOf(rest) + " --no-checksums").text();
+            for (int id : List.of(3, 4)) {
+                IcebergTables.append(home, theirs, id, id == 3 ? "Tema" : "Aden");
+                follower.round();
+                assertThat(attachedPointer().sums()).isNull();
+            }
+
+            var calls = client.cut(TableName.parse(CALLS)).join().table();
+            SourceSpec earlier = new ColumnMatcher(
+                            Stores.inspect(metadata(), false)
+                                    .following(attachedPointer().followed()),
+                            calls,
+                            Map.of(),
+                            List.of())
+                    .asSource("history");
+            client.submit(Commit.of(
+                            "test",
+                            AttachSource.replacing(calls.name(), calls.schema().id(), earlier)))
+                    .join()
+                    .orThrow();
+            IcebergTables.append(home, theirs, 5, "Vigo");
+            follower.round();
+        } finally {
+            rest.stop(0);
+        }
+
+        assertAFlippedBitFailsTheQuery();
+    }
+
+    private ManifestListPointer attachedPointer() {
+        var history = client.cut(TableName.parse(CALLS)).join().table().source("history");
+        return ManifestListPointer.parse(
+                        Objects.requireNonNull(history.files().snapshot()).metadata())
+                .orElseThrow();
+    }
+
+    private HttpServer ownersCatalog() throws IOException {
+        HttpServer rest = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        rest.createContext("/", call -> {
+            String metadata =
+                    ((HasTableOperations) theirs).operations().current().metadataFileLocation();
+            try (call) {
+                call.sendResponseHeaders(200, 0);
+                call.getResponseBody().write(Json.write(Map.of("metadata-location", metadata)));
+            }
+        });
+        rest.start();
+        return rest;
+    }
+
+    private static String followOf(HttpServer rest) {
+        return "table attach-iceberg port.calls old.calls --replace --follow --rest http://127.0.0.1:"
+                + rest.getAddress().getPort();
     }
 
     private void rewriteAndExpire() throws IOException {

@@ -95,10 +95,11 @@ final class IcebergAttachment {
             return inspect(named);
         }
         RestTable table = new RestTable(rest, warehouse, named);
-        return Stores.inspect(
+        ExistingTable found = Stores.inspect(
                         new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata(),
                         takesNotes && !skipSums)
                 .following(follow ? table : null);
+        return follow && skipSums ? found.wantingNoSums() : found;
     }
 
     private ExistingTable inspect(String metadata) {

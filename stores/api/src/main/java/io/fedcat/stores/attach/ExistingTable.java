@@ -73,6 +73,11 @@ public record ExistingTable(
         return with(pointer.withMore(Map.of(FieldNotes.COMPARES_KEYS, ManifestListPointer.NO_FIELD)));
     }
 
+    /** Has a follower take no checksums. */
+    public ExistingTable wantingNoSums() {
+        return with(pointer.withMore(Map.of(FieldNotes.WANTS_NO_SUMS, ManifestListPointer.NO_FIELD)));
+    }
+
     private ExistingTable with(ManifestListPointer other) {
         return new ExistingTable(location, snapshotId, other, fields, ancestry, maintainedLocations, laterMetadata);
     }

@@ -21,6 +21,9 @@ public record FieldNotes(Map<String, Integer> ids) {
     /** The key that has a follower compare the keys of new files with those of the other sources. */
     static final String COMPARES_KEYS = "\5";
 
+    /** The key that keeps a follower from taking {@link FileSums}. Earlier releases took none without saying why. */
+    static final String WANTS_NO_SUMS = "\7";
+
     /** The name by which the table knows an inner field. Its value is the id of the field at the top. */
     public static String keyOfName(int inner, String name) {
         return NAME + inner + "." + name;
@@ -52,7 +55,10 @@ public record FieldNotes(Map<String, Integer> ids) {
 
     /** Whether a key says something of the files, and not of the table that reads them. */
     public static boolean isOfFiles(String key) {
-        return !key.startsWith(NAME) && !key.startsWith(UNDECIDED) && !key.equals(COMPARES_KEYS);
+        return !key.startsWith(NAME)
+                && !key.startsWith(UNDECIDED)
+                && !key.equals(COMPARES_KEYS)
+                && !key.equals(WANTS_NO_SUMS);
     }
 
     /** The path that a key gives an id, if it does. */

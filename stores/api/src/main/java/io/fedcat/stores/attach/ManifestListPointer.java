@@ -97,6 +97,10 @@ public record ManifestListPointer(
         return ids.containsKey(FieldNotes.COMPARES_KEYS);
     }
 
+    public boolean wantsNoSums() {
+        return ids.containsKey(FieldNotes.WANTS_NO_SUMS);
+    }
+
     ManifestListPointer withMore(Map<String, Integer> notes) {
         Map<String, Integer> all = new HashMap<>(ids);
         all.putAll(notes);

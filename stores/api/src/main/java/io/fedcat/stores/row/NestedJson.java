@@ -20,6 +20,7 @@ final class NestedJson {
     private final String text;
     private final JsonParser json;
     private final NestedValues.OtherFields otherFields;
+    private final NestedHeap heap = new NestedHeap();
 
     private NestedJson(String text, JsonParser json, NestedValues.OtherFields otherFields) {
         this.otherFields = otherFields;
@@ -108,6 +109,7 @@ final class NestedJson {
     private List<@Nullable Object> elements(ColumnType type) throws IOException {
         List<@Nullable Object> elements = new ArrayList<>();
         while (json.nextToken() != JsonToken.END_ARRAY) {
+            heap.addElement();
             elements.add(read(type));
         }
         return elements;
@@ -125,9 +127,10 @@ final class NestedJson {
                 throw new IllegalArgumentException(
                         "expected one value under the key '%.100s'; found two".formatted(key));
             }
+            heap.addEntry(entries.size());
             entries.put(key, inner == null ? null : read(inner));
         }
-        return entries;
+        return entries.isEmpty() ? Map.of() : entries;
     }
 
     /** @param likely where the search begins, since records mostly have their fields in order */

@@ -39,10 +39,11 @@ public final class NestedValues {
         }
     }
 
-    /** The value passes {@link RowLength#MAX_READ}. A short text can stand for very many nulls. */
+    /** The value passes {@link RowLength#MAX_READ}, or its {@link NestedHeap}. A short text can stand for very many nulls. */
     static final class TooLongException extends IllegalArgumentException {
         TooLongException() {
-            super("expected a value of at most %d characters; found more".formatted(RowLength.MAX_READ));
+            super("expected a value of at most %d characters; found more, or more parts than this heap holds"
+                    .formatted(RowLength.MAX_READ));
         }
     }
 
@@ -52,6 +53,7 @@ public final class NestedValues {
     /** The way to the value that is being fitted: names of fields, and indexes. */
     private final Deque<Object> path = new ArrayDeque<>();
 
+    private final NestedHeap heap = new NestedHeap();
     private long length;
 
     private NestedValues(OtherFields otherFields, Scalars scalars) {
@@ -92,7 +94,10 @@ public final class NestedValues {
         }
         if (type instanceof NestedType.ListOf list && value instanceof Collection<?> elements) {
             List<@Nullable Object> fitted = new ArrayList<>(elements.size());
-            elements.forEach(element -> fitted.add(inner(fitted.size(), element, list.element())));
+            for (Object element : elements) {
+                heap.addElement();
+                fitted.add(inner(fitted.size(), element, list.element()));
+            }
             return Collections.unmodifiableList(fitted);
         }
         if (type instanceof NestedType.MapOf map) {
@@ -119,6 +124,7 @@ public final class NestedValues {
         Map<?, ?> byName = otherFields == OtherFields.IGNORED ? given : underOwnNames(given, type);
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         for (NestedType.Child field : type.children()) {
+            heap.addEntry(fields.size());
             fields.put(field.name(), inner(field.name(), byName.get(field.name()), field.type()));
         }
         return Collections.unmodifiableMap(fields);
@@ -165,6 +171,7 @@ public final class NestedValues {
             throw new IllegalArgumentException("expected a key of its own for each entry of a map; found %s"
                     .formatted(fitted == null ? "none" : "'%.100s' again".formatted(Values.text(fitted))));
         }
+        heap.addEntry(entries.size());
         entries.put(fitted, inner(entries.size(), value, type.value()));
     }
 

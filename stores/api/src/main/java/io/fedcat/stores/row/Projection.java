@@ -434,7 +434,7 @@ public final class Projection {
                 source,
                 lane,
                 position,
-                "expected values of at most %d characters together; found more. It takes a heap (-Xmx) of %d bytes for each"
+                "expected values of at most %d characters together; found more, or too many nested ones. It takes a heap (-Xmx) of %d bytes for each"
                         .formatted(RowLength.MAX_READ, RowLength.HEAP_PER_CHARACTER));
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * much of the heap, and must not end a process that tables share.
  */
 public final class RowLength {
-    /** Every reader takes a row of this length, so no longer one is written. */
+    /** Every reader with a usual heap takes a row of this length, so no longer one is written. */
     private static final int MAX_WRITTEN = 20_000_000;
 
     /** A row that takes no more of a batch than this need not be measured. */
@@ -27,10 +27,15 @@ public final class RowLength {
     /** A reader has this many bytes of heap for each character of a longer row, which another producer or an earlier release wrote. */
     static final int HEAP_PER_CHARACTER = 64;
 
+    /** With less, even a row that an ingest takes would end its reader. */
+    private static final int LEAST_HEAP_PER_CHARACTER = 16;
+
     static final int MAX_READ = (int) Math.min(
             Integer.MAX_VALUE,
             Math.max(
-                    MAX_WRITTEN + MAX_OTHER_TEXT * Limits.COLUMNS_PER_TABLE,
+                    Math.min(
+                            MAX_WRITTEN + MAX_OTHER_TEXT * Limits.COLUMNS_PER_TABLE,
+                            Runtime.getRuntime().maxMemory() / LEAST_HEAP_PER_CHARACTER),
                     Runtime.getRuntime().maxMemory() / HEAP_PER_CHARACTER));
 
     /** A database hands a row over whole, so one with more bytes than this must not be asked for. */

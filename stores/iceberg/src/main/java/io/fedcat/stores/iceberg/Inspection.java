@@ -69,12 +69,15 @@ final class Inspection {
             footers.takeOver(before, AttachedSnapshot.fromManifestList(io, attached.id(), before));
         }
         ExistingTable later = of(path, table, footers, null).following(before.followed());
+        if (before.wantsNoSums()) {
+            return Optional.of(later.wantingNoSums());
+        }
+        SnapshotSums files = new SnapshotSums(io, later.snapshotId(), later.pointer());
         FileSums sums = before.sums();
-        return Optional.of(
+        return Optional.of(later.withSums(
                 sums == null
-                        ? later
-                        : later.withSums(new SnapshotSums(io, later.snapshotId(), later.pointer())
-                                .takeAfter(new SnapshotSums(io, attached.id(), before), sums)));
+                        ? files.takeIfQuick().orElse(null)
+                        : files.takeAfter(new SnapshotSums(io, attached.id(), before), sums)));
     }
 
     private ExistingTable of(String path, TableMetadata table, FooterSurvey footers, @Nullable String laterMetadata) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,10 @@ import org.apache.iceberg.io.FileIO;
 /** Takes the {@link FileSums} of an attached snapshot's data files and delete files. */
 record SnapshotSums(FileIO io, Snapshot snapshot) {
     private static final List<String> COLUMNS = List.of("file_path", "file_format");
+    private static final long MOST_UNASKED_BYTES = 1 << 30;
+
+    /** What could be read in the time that it takes to open a file. */
+    private static final long BYTES_PER_REQUEST = 256 << 10;
 
     SnapshotSums(FileIO io, long id, ManifestListPointer pointer) {
         this(io, AttachedSnapshot.at(id, pointer));
@@ -35,6 +40,18 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
     /** Reads every file that needs a checksum. */
     FileSums take() {
         return plus(Map.of(), pathsBeyond(Set.of()));
+    }
+
+    /** For a snapshot that an earlier release attached without any. Nobody has asked, so the follower must not wait long. */
+    Optional<FileSums> takeIfQuick() {
+        List<Listing> listings = listings();
+        long bytes = 0;
+        for (int i = 0; i < listings.size() && bytes <= MOST_UNASKED_BYTES; i++) {
+            bytes += listings.get(i).bareFiles(file -> file.fileSizeInBytes() + BYTES_PER_REQUEST).stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
+        return bytes <= MOST_UNASKED_BYTES ? Optional.of(take()) : Optional.empty();
     }
 
     /** Reads only the files that came or went, so that damage to the others does not get into the sums. */

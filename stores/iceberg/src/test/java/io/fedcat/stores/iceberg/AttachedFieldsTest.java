@@ -102,6 +102,22 @@ class AttachedFieldsTest {
     }
 
     @Test
+    void afterAnAttachmentWithoutNotesAFormerNameDoesNotWinOverAPresentOne() throws Exception {
+        create(ROUTE, "struct<ship: string, port: string>");
+        theirs.table().updateSchema().renameColumn("route.port", "old_port").commit();
+        theirs.table()
+                .updateSchema()
+                .addColumn("route", "port", Types.StringType.get())
+                .commit();
+        append("{ship: 's', old_port: 'retired', port: 'present'}", "ship: 3, old_port: 4, port: 5");
+        show(Stores.inspect(directory.toString()).snapshot());
+        assertThat(routes()).containsExactly("{ship=s, port=present}");
+
+        assertThatThrownBy(this::attach).hasMessageContainingAll("several fields for 'port'", "--map");
+        assertThat(attach(Map.of("route", "route"))).containsExactly("{ship=s, port=present}");
+    }
+
+    @Test
     void noFieldTakesThePlaceOfADroppedOne() throws Exception {
         create(
                 Types.StructType.of(text(3, "ship"), text(4, "port"), text(5, "quay")),
@@ -470,9 +486,17 @@ class AttachedFieldsTest {
 
     /** Attaches the owner's current snapshot, and reads it. */
     private List<String> attach() {
-        SourceSpec spec = new ColumnMatcher(Stores.inspect(directory.toString()), own.table(), Map.of(), List.of())
+        return attach(Map.of());
+    }
+
+    private List<String> attach(Map<String, String> fields) {
+        SourceSpec spec = new ColumnMatcher(Stores.inspect(directory.toString()), own.table(), fields, List.of())
                 .asSource(Fixture.SOURCE);
-        SourceSpec.ExistingSnapshot snapshot = Objects.requireNonNull(spec.snapshot());
+        show(Objects.requireNonNull(spec.snapshot()));
+        return routes();
+    }
+
+    private void show(SourceSpec.ExistingSnapshot snapshot) {
         own = new Fixture(own.table()
                 .with(own.source()
                         .with(new FileBounds(
@@ -481,7 +505,6 @@ class AttachedFieldsTest {
                                         snapshot.metadata(),
                                         own.table().schema().id()),
                                 List.of()))));
-        return routes();
     }
 
     private List<String> routes() {

@@ -58,7 +58,7 @@ final class Fields {
     Fields(Transaction sql, int lastNumber) throws SQLException {
         this.sql = sql;
         this.lastNumber = lastNumber;
-        sql.query(
+        sql.queryNames(
                         row -> Map.entry(text(row, 1), new Entry(row.getInt(2), text(row, 3), text(row, 4))),
                         "SELECT name, number, definition, state FROM fields")
                 .forEach(field -> entries.put(field.getKey(), field.getValue()));

@@ -109,7 +109,7 @@ final class KeptVersions {
     List<String> tables() throws SQLException {
         return state.keptVersions() == 0
                 ? List.of()
-                : sql.query(row -> row.getString(1), "SELECT name FROM kept ORDER BY name");
+                : sql.queryNames(row -> row.getString(1), "SELECT name FROM kept ORDER BY name");
     }
 
     void discard() throws SQLException {

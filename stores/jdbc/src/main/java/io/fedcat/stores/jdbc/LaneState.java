@@ -72,9 +72,9 @@ final class LaneState {
     LaneState(Transaction sql, int lane) throws SQLException {
         this.sql = sql;
         this.lane = lane;
-        List<Map<String, Long>> rows = sql.query(LaneState::numbers, "SELECT * FROM lane");
+        List<Map<String, Long>> rows = sql.query(LaneState::numbers, "SELECT * FROM lane LIMIT 2");
         if (rows.size() != 1) {
-            throw damaged(lane, "expected one row in the SQL table 'lane'; found " + rows.size());
+            throw damaged(lane, "expected one row in the SQL table 'lane'; found " + (rows.isEmpty() ? "0" : "more"));
         }
         ToLongFunction<String> row = column -> rows.get(0).getOrDefault(column, 0L);
         hasLaterColumns = rows.get(0).keySet().containsAll(LATER_COLUMNS);

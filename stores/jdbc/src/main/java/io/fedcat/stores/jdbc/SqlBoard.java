@@ -27,7 +27,8 @@ record SqlBoard(Database database, Dialect dialect) implements Board {
     private static List<Map.Entry<String, String>> notesIn(Transaction sql) throws SQLException {
         return sql.query(row -> true, sql.dialect().findTable(), TABLE).isEmpty()
                 ? List.of()
-                : sql.query(row -> Map.entry(row.getString(1), row.getString(2)), "SELECT name, note FROM " + TABLE);
+                : sql.queryNames(
+                        row -> Map.entry(row.getString(1), row.getString(2)), "SELECT name, note FROM " + TABLE);
     }
 
     @Override

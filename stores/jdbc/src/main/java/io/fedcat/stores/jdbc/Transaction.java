@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Condition;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.jdbc.sql.Kind;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
     /** So many values are given to one statement. */
     private static final int MOST_VALUES = 10_000;
+
+    private static final int MOST_NAMES =
+            (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4096);
 
     private final Connection connection;
     private final Dialect dialect;
@@ -111,11 +115,26 @@ final class Transaction {
     }
 
     <T> List<T> query(RowMapper<T> mapper, String sql, Object... parameters) throws SQLException {
+        return query(dialect.mostRowsInResult(), mapper, sql, parameters);
+    }
+
+    /** For a table of names, of which a sound lane has few. */
+    <T> List<T> queryNames(RowMapper<T> mapper, String sql) throws SQLException {
+        return query(MOST_NAMES, mapper, sql, new Object[0]);
+    }
+
+    private <T> List<T> query(int most, RowMapper<T> mapper, String sql, Object[] parameters) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             bind(statement, parameters);
+            statement.setMaxRows(most + 1);
             try (ResultSet result = statement.executeQuery()) {
                 List<T> rows = new ArrayList<>();
                 while (result.next()) {
+                    if (rows.size() == most) {
+                        throw new StoreException(
+                                "expected at most %s rows in a result from a row store; found more. Give the process a larger heap"
+                                        .formatted(most));
+                    }
                     rows.add(mapper.map(result));
                 }
                 return rows;

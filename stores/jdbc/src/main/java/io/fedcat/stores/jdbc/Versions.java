@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * notices a row that another program has removed.
  */
 final class Versions {
+    /** A database may bound the bytes of one fetch, which the long rows of many keys would pass. */
+    private static final int FOUND_AT_ONCE = 256;
+
     private static final String VISIBLE = """
             fedcat_position >= ? AND fedcat_position < ?
                 AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?)""";
@@ -283,7 +286,8 @@ final class Versions {
         for (Condition some :
                 state.fields().digestsKeys() ? KeyDigest.among(sql, values, wanted) : sql.among(values, wanted)) {
             Condition visible = some.and(Condition.of(VISIBLE_OF_THOSE, boundsOf(range)));
-            versions.addAll(sql.query(codec::decode, select(codec, visible.sql()), visible.values()));
+            versions.addAll(sql.queryWhile(
+                    codec::decode, any -> true, FOUND_AT_ONCE, select(codec, visible.sql()), visible.values()));
         }
         for (Version version : versions) {
             if (version.damage() != null) {

@@ -72,7 +72,6 @@ class HostilePostgresLongIT extends SqlStoreContract {
             "preferQueryMode", "simple",
             "prepareThreshold", "1",
             "autosave", "always",
-            "fedcat.variables", "FOR_NO_DRIVER",
             "binaryTransfer", "false",
             "stringtype", "unspecified",
             "defaultRowFetchSize", "1000"));
@@ -220,6 +219,7 @@ class HostilePostgresLongIT extends SqlStoreContract {
     @ValueSource(
             strings = {
                 "UPDATE fields SET state = repeat('x', 80000000)",
+                "INSERT INTO fields SELECT n, n, '', '' FROM generate_series(100, 400000) n",
                 "ALTER TABLE lane ADD more text; UPDATE lane SET more = repeat('x', 80000000)"
             })
     void bookkeepingThatIsLongerThanTheHeapFailsOnlyItsScan(String change, @TempDir Path own) throws IOException {

@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads another producer's long records in a process with a small heap. */
 class LongRecordsTest {
@@ -39,6 +41,15 @@ class LongRecordsTest {
         append("{\"other\":\"" + "x".repeat(40 << 20) + "\"}", "{\"points\":[]}");
 
         assertSucceeds(PastALongRecord.class, "32m");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'\"\u4e2d', x, 19999000, '\"'", "[, '{},', 740000, {}]", "[, '{\"x\":1},', 740000, {}]"})
+    void aRowThatAnIngestTakesEndsNoReaderWithASmallHeap(String start, String part, int times, String end)
+            throws IOException, InterruptedException {
+        append("{\"points\":" + start + part.repeat(times) + end + "}", "{\"points\":[]}");
+
+        assertSucceeds(PastALongRecord.class, "96m");
     }
 
     @Test

@@ -114,6 +114,12 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public int mostRowsInResult() {
+        return (int)
+                Math.min(Dialect.super.mostRowsInResult(), Runtime.getRuntime().maxMemory() / 384);
+    }
+
+    @Override
     public boolean isTooLarge(SQLException failure) {
         return PROGRAM_LIMIT_EXCEEDED.equals(failure.getSQLState());
     }

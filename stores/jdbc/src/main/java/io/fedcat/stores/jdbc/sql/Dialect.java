@@ -23,6 +23,11 @@ public interface Dialect {
      */
     Optional<String> bytesOf(String expression, ColumnType type);
 
+    /** How many rows of a few numbers a result may have. A driver that keeps them all takes many times their bytes. */
+    default int mostRowsInResult() {
+        return 1 << 30;
+    }
+
     /** Whether a statement failed because of the size of one of its rows, or of that row's key. */
     default boolean isTooLarge(SQLException failure) {
         return false;

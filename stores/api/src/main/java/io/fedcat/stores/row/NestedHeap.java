@@ -1,0 +1,27 @@
+package io.fedcat.stores.row;
+
+/** What the objects of one nested value take. A struct of three characters takes a hundred times that, so its length says too little. */
+final class NestedHeap {
+    private static final int PER_ELEMENT = 24;
+    private static final int PER_ENTRY = 72;
+    private static final int PER_MAP = 136;
+
+    /** A value is held twice: as it was parsed, and as it was fitted. */
+    private long left = Runtime.getRuntime().maxMemory() / 3;
+
+    void addElement() {
+        take(PER_ELEMENT);
+    }
+
+    /** Of a struct or a map, which has so many already. */
+    void addEntry(int earlier) {
+        take(earlier == 0 ? PER_MAP + PER_ENTRY : PER_ENTRY);
+    }
+
+    private void take(int bytes) {
+        left -= bytes;
+        if (left < 0) {
+            throw new NestedValues.TooLongException();
+        }
+    }
+}
