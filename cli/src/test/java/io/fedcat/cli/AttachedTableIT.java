@@ -478,13 +478,35 @@ class AttachedTableIT extends OnOneNode {
         assertAFlippedBitFailsTheQuery();
     }
 
-    private void assertAFlippedBitFailsTheQuery() throws IOException {
-        Path file = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+    @Test
+    void aReplacementTakesNoDamagedFileForSoundUnlessItIsTold() throws IOException, SQLException {
+        IcebergTables.append(home, theirs, 3, "Tema");
+        attach("--replace --accept-other-rows").text();
+        flipABit(Path.of(theirs.location(), "data/port=Tema/0.parquet"));
+        IcebergTables.append(home, theirs, 4, "Vigo");
+
+        for (String options : List.of("--accept-other-rows", "--map port=port")) {
+            attach("--replace " + options).text();
+            run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "--replace --no-checksums");
+        }
+
+        attach("--replace --no-checksums").text();
+        attach("--replace").text();
+        assertThat(ids()).isEqualTo("1 2 3 4");
+    }
+
+    /** Returns the sound bytes. */
+    private static byte[] flipABit(Path file) throws IOException {
         byte[] sound = Files.readAllBytes(file);
         byte[] flipped = sound.clone();
         flipped[new String(sound, StandardCharsets.ISO_8859_1).indexOf("Tema")] ^= 1;
-
         Files.write(file, flipped);
+        return sound;
+    }
+
+    private void assertAFlippedBitFailsTheQuery() throws IOException {
+        Path file = Path.of(theirs.location(), "data/port=Tema/0.parquet");
+        byte[] sound = flipABit(file);
         run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "damaged");
         Files.write(file, sound);
         assertThat(run("sql --csv", "FROM port.calls").text()).contains("3,Tema");
@@ -505,7 +527,7 @@ class AttachedTableIT extends OnOneNode {
 
             var calls = client.cut(TableName.parse(CALLS)).join().table();
             SourceSpec earlier = new ColumnMatcher(
-                            Stores.inspect(metadata(), false)
+                            Stores.inspect(metadata(), false, null)
                                     .following(attachedPointer().followed()),
                             calls,
                             Map.of(),

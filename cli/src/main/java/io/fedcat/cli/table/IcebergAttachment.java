@@ -86,6 +86,10 @@ final class IcebergAttachment {
     /** Whether the snapshot goes to a catalog whose format level has room for more than its name. */
     boolean takesNotes;
 
+    /** The attached source that is to give way, if there is one. */
+    @Nullable
+    Source replaced;
+
     /** @param named a metadata file or a directory, or else a table of the REST catalog */
     ExistingTable find(String named) {
         if (rest == null) {
@@ -97,7 +101,8 @@ final class IcebergAttachment {
         RestTable table = new RestTable(rest, warehouse, named);
         ExistingTable found = Stores.inspect(
                         new RestCatalog(table, StoreSettings.ofThisProcess()).currentMetadata(),
-                        takesNotes && !skipSums)
+                        takesNotes && !skipSums,
+                        replaced)
                 .following(follow ? table : null);
         return follow && skipSums ? found.wantingNoSums() : found;
     }
@@ -107,7 +112,8 @@ final class IcebergAttachment {
                 StoreDirectory.isAbsolute(metadata)
                         ? metadata
                         : Path.of(metadata).toAbsolutePath().toString(),
-                takesNotes && !skipSums);
+                takesNotes && !skipSums,
+                replaced);
     }
 
     /** @param note is told what the operator should know about a change that goes ahead */

@@ -264,6 +264,13 @@ public final class TableCommand extends CatalogCommand {
                     String metadata,
             @Mixin IcebergAttachment attachment) {
         attachment.takesNotes = await(catalog().clock()).level().has(FormatLevel.LEVEL_12);
+        if (attachment.replace) {
+            attachment.replaced = await(catalog().cut(name))
+                    .table()
+                    .find(attachment.source)
+                    .filter(Source::showsAttachedTable)
+                    .orElse(null);
+        }
         ExistingTable existing = attachment.find(metadata);
         edit(name, table -> attachment.change(table, existing, this::note), "Attached " + attachment.source);
     }

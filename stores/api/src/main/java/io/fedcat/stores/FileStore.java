@@ -4,6 +4,7 @@ import io.fedcat.model.schema.RowLayout;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -311,7 +312,7 @@ public interface FileStore extends Store {
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
         /** See {@link Stores#inspect}. */
-        ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums);
+        ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums, @Nullable Source replaced);
 
         /** The location of an Iceberg table that is at or above this location, if one can be seen from here. */
         Optional<String> tableAround(Location location, StoreSettings settings);

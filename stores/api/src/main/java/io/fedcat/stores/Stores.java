@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
@@ -333,14 +334,17 @@ public final class Stores implements AutoCloseable {
      * @throws StoreException if fedcat could not read its rows right
      */
     public static ExistingTable inspect(String metadata) {
-        return inspect(metadata, true);
+        return inspect(metadata, true, null);
     }
 
-    /** @param takesSums whether to read the files that need {@link io.fedcat.stores.attach.FileSums} to their ends */
-    public static ExistingTable inspect(String metadata, boolean takesSums) {
+    /**
+     * @param takesSums whether to read the files that need {@link io.fedcat.stores.attach.FileSums} to their ends
+     * @param replaced an attached source, whose sums go on counting for the files that stay
+     */
+    public static ExistingTable inspect(String metadata, boolean takesSums, @Nullable Source replaced) {
         Location location = new Location(metadata);
         return provider(FileStore.Provider.class, SourceKind.FILES, location)
-                .inspect(location, StoreSettings.ofThisProcess(), takesSums);
+                .inspect(location, StoreSettings.ofThisProcess(), takesSums, replaced);
     }
 
     /**

@@ -395,7 +395,7 @@ class OtherWritersLongIT {
             AttachSource attach = new AttachSource(
                     table.name(),
                     table.schema().id(),
-                    new ColumnMatcher(Stores.inspect(metadata, takesSums), table, Map.of(), List.of())
+                    new ColumnMatcher(Stores.inspect(metadata, takesSums, null), table, Map.of(), List.of())
                             .asSource("history"));
             engines.client().submit(Commit.of("test", attach)).join().orThrow();
         }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
@@ -24,6 +25,7 @@ import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.jspecify.annotations.Nullable;
 
 /** Opens an Iceberg table on the local disk, on S3, or through the FileIO that the setting {@code io-impl} names. */
 public final class IcebergProvider implements FileStore.Provider {
@@ -128,11 +130,12 @@ public final class IcebergProvider implements FileStore.Provider {
     }
 
     @Override
-    public ExistingTable inspect(Location metadata, StoreSettings settings, boolean takesSums) {
+    public ExistingTable inspect(
+            Location metadata, StoreSettings settings, boolean takesSums, @Nullable Source replaced) {
         try (SupportsPrefixOperations io = fileIo(metadata, settings)) {
             Inspection inspection = new Inspection(metadata.isLocal() ? io : new ShallowFileIO(io));
             ExistingTable table = inspection.of(Layout.rootOf(metadata));
-            return takesSums ? inspection.withSums(table) : table;
+            return takesSums ? inspection.withSums(table, replaced) : table;
         }
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
@@ -35,9 +36,18 @@ final class Inspection {
         this.io = io;
     }
 
-    /** Reads the files whose pages have no CRC to their ends. */
-    ExistingTable withSums(ExistingTable table) {
-        return table.withSums(new SnapshotSums(io, table.snapshotId(), table.pointer()).take());
+    /** Reads the files whose pages have no CRC to their ends, but not those of the replaced source, which may have been damaged since. */
+    ExistingTable withSums(ExistingTable table, @Nullable Source replaced) {
+        SnapshotSums files = new SnapshotSums(io, table.snapshotId(), table.pointer());
+        return table.withSums(Optional.ofNullable(replaced)
+                .filter(source -> source.location().equals(table.location()))
+                .map(source -> source.files().snapshot())
+                .flatMap(attached -> ManifestListPointer.parse(attached.metadata())
+                        .filter(before ->
+                                before.tableUuid().equals(table.pointer().tableUuid()))
+                        .flatMap(before -> Optional.ofNullable(before.sums())
+                                .map(sums -> files.takeAfter(new SnapshotSums(io, attached.id(), before), sums))))
+                .orElseGet(files::take));
     }
 
     ExistingTable of(String fileOrDirectory) {

@@ -295,6 +295,11 @@ class AttachedFieldsTest {
                         "stop",
                         Types.StructType.of(optional(5, "left", Types.TimestampType.withoutZone()), text(6, "port")))
                 .commit();
+        Types.ListType numbers = Types.ListType.ofOptional(10, Types.IntegerType.get());
+        theirs.table()
+                .updateSchema()
+                .addColumn("legs", Types.ListType.ofOptional(8, Types.StructType.of(optional(9, "via", numbers))))
+                .commit();
         String nanos = "'2020-01-01 00:00:00.000001999'::timestamp_ns";
         String doubles = LongStream.of(150, 7)
                 .mapToObj(cents -> "'%s'::double".formatted(Double.longBitsToDouble(Long.reverseBytes(cents))))
@@ -302,9 +307,9 @@ class AttachedFieldsTest {
         DataFile file = theirs.file(
                 "a.parquet",
                 "",
-                "1::bigint id, unnest([%s]) route, %2$s seen, {'left': %2$s, port: 'p'} AS stop"
+                "1::bigint id, unnest([%s]) route, %2$s seen, {'left': %2$s, port: 'p'} AS stop, [{via: [1, 2]}, null, {via: null}, {via: [3]}] legs"
                         .formatted(doubles, nanos),
-                ", PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {id: 1, route: 2, seen: 3, stop: {__duckdb_field_id: 4, 'left': 5, port: 6}}");
+                ", PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0, FIELD_IDS {id: 1, route: 2, seen: 3, stop: {__duckdb_field_id: 4, 'left': 5, port: 6}, legs: {__duckdb_field_id: 7, element: {__duckdb_field_id: 8, via: {__duckdb_field_id: 9, element: 10}}}}");
         Path path = directory.resolve("data/a.parquet");
         AttachedTableTest.editFooter(path, footer -> {
             var bytes = org.apache.parquet.format.Type.FIXED_LEN_BYTE_ARRAY;
@@ -347,13 +352,15 @@ class AttachedFieldsTest {
         theirs.table()
                 .updateSchema()
                 .addColumn("stop", "quay", Types.StringType.get())
+                .addColumn("legs", "quay", Types.StringType.get())
                 .commit();
-        own = own.drop("stop").add(4, "stop", "struct<quay: string>");
+        own = own.drop("stop").add(4, "stop", "struct<quay: string>").add(7, "legs", "list<struct<quay: string>>");
         attach();
         assertThat(files.list(own.source().files(), own.all(), own.all())
                         .flatMap(data -> files.batches(data, own.all()).rows().toList().stream())
-                        .map(row -> String.valueOf(row.get(3))))
-                .containsExactly("{quay=null}", "{quay=null}");
+                        .map(row -> row.get(3) + " " + row.get(4)))
+                .hasSize(2)
+                .containsOnly("{quay=null} [{quay=null}, null, {quay=null}, {quay=null}]");
     }
 
     @Test
