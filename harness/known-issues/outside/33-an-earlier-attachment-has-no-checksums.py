@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A bit flips in a file of a snapshot without checksums, as every earlier release attached it. Queries give the other value.
-Cause: nothing takes them afterwards. Here --no-checksums makes the same attachment."""
+Cause: only the follower of a small lake takes them afterwards. Here --no-checksums makes the same attachment."""
 
 import pyarrow as pa
 from lake import append, iceberg

@@ -1,6 +1,6 @@
 # A flipped bit in an attached page goes unnoticed
 
-Date: 2027-01-09. Area: stores. Status: fixed. Ids: K15, outside/19.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: K15, outside/19, outside/33.
 
 Found by a review of the limits.
 
@@ -15,4 +15,10 @@ If a file that went has expired already, the rest of its group counts as first s
 **Test.** `AttachedTableIT.aFlippedBitInAPageWithoutACrcFailsTheQueryUntilItIsRestored`.
 
 **Cost.** By count, 12 bytes of each cut for each such file, up to 24 KiB. Such files are read whole by the attachment, and once by each reader, with one other for each 2,048 that the table has. `--no-checksums` spares that.
-A damaged file fails the others of its group too. A snapshot that an earlier release attached or followed has no sums until it is attached again: taking them unasked could stop the follower of a large lake for hours. That is open, as `outside/33`.
+A damaged file fails the others of its group too.
+
+**An earlier release's attachment** (outside/33) has no sums. A follower now takes them with the owner's next snapshot, if the files have at most 1 GiB, each counted with 256 KiB more. `--no-checksums` leaves a note that prevents this, but left none at format level 16.
+The test is `AttachedTableIT.aFollowerTakesTheChecksumsThatAnEarlierReleaseDidNotUnlessNoneAreWanted`.
+
+The rest is open, until the operator attaches the table again. Taking a large lake's sums unasked could stop its follower for hours, and make every reader fetch whole files.
+A snapshot that is not followed can be changed only with the privilege `alter`, which no pool or reader has, and a table need not have a store in which they could keep sums. To refuse such files would close every such table at the upgrade.

@@ -12,4 +12,7 @@ Found by reading the code.
 
 **Test.** `HostilePostgresLongIT.bookkeepingThatIsLongerThanTheHeapFailsOnlyItsScan`.
 
-**Not covered.** The driver counts only the bytes of values, so millions of tiny rows take more heap than the limit.
+**Tiny rows.** The driver counts only the bytes of values, so millions of tiny rows took more heap than the limit. A result now has at most one row for each 384 bytes of heap, or 4,096 for a table of names.
+The same test covers it. Each of its cases ran out of memory without the fix.
+
+**Cost.** A lookup by keys fetches 256 rows at a time, so that long rows stay below the limit. With 2 GiB, a result of over 5.5 million positions needs a larger heap.

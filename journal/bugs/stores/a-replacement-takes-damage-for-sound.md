@@ -1,6 +1,6 @@
 # A replacement takes a damaged attached file for sound
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: outside/95.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: outside/95.
 
 **Found by** an independent test of the operator's tools, at e5eb667c.
 
@@ -8,4 +8,10 @@ Date: 2027-01-09. Area: stores. Status: open. Ids: outside/95.
 
 **Cause.** `IcebergAttachment.find` takes all sums anew, and nothing compares them with those of the snapshot that it replaces. Only a follower carries them over. The same option serves to move on and to declare a file sound.
 
-**Test.** `harness/known-issues/outside/95-a-replacement-takes-damage-for-sound.py`.
+**Fix.** A replacement by the same table at the same location carries the sums over as a follower does. To declare a file sound takes `--replace --no-checksums`, and then `--replace`.
+
+**What cannot be known.** A sum is of a group of files, which only the attached snapshot's manifests name. Once the owner has expired those, another sum may as well come from a file that left the group, so all files count as first seen.
+
+**Test.** `AttachedTableIT.aReplacementTakesNoDamagedFileForSoundUnlessItIsTold`.
+
+**Cost.** None. A replacement reads fewer files.

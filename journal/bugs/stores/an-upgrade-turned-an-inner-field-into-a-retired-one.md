@@ -10,6 +10,6 @@ Found by an independent test of the fix for [inner fields](inner-fields-of-attac
 
 **Fix.** `InnerFields` refuses to guess which field is meant. `--map` settles it.
 
-**Test.** It has no test in the project. A copy of the finder's script, which takes the refusal and gives `--map`, passed once.
+**Test.** `AttachedFieldsTest.afterAnAttachmentWithoutNotesAFormerNameDoesNotWinOverAPresentOne`. It fails if only former names count, as they did.
 
 **Cost.** Such a table keeps its snapshot until it is attached again.

@@ -1,6 +1,6 @@
 # One attached map stops other tables for good
 
-Date: 2027-01-09. Area: stores. Status: fixed. Ids: engines/57.
+Date: 2027-01-09. Area: stores. Status: open. Ids: engines/57, outside/56.
 
 Found by an independent test of the clients and connectors, at b23ec63d.
 
@@ -14,4 +14,7 @@ Found by an independent test of the clients and connectors, at b23ec63d.
 
 **Test.** `AttachedFieldsTest.aMapThatRepeatsAKeyFailsNoOtherFile`.
 
-**Cost.** None. A query that needs such a map still fails.
+**Cost.** None.
+
+**What is left.** A query that needs such a map still fails, although Parquet says that the last value counts. DuckDB fails while it scans, before any expression could mend the map, and SQL gives it attached files directly.
+So the attachment would have to read every map to find such files, and send them through Java. That was not built. The script is `outside/56`.

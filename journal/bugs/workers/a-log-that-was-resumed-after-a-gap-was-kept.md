@@ -1,6 +1,6 @@
 # A log that was attached again after a gap was kept
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: stores/72.
+Date: 2027-01-09. Area: workers. Status: open. Ids: stores/72, recovery/55.
 
 Found by an independent test of the stores.
 
@@ -17,4 +17,4 @@ That needs the attachments to be searched oldest first. Their order was at first
 **Cost.** One more read for `table attach`.
 
 **What cannot be known.** That sum also counts the positions that hand-offs skipped, as in a topic or an edited table, and the first positions of lanes that moved nothing. A later first position then looks the same as a mover
-that left the first records out. So if an earlier release attached such a log both times, and no collector ran in between, the records are kept until a discard.
+that left the first records out. So if an earlier release attached such a log both times, and no collector ran in between, the records are kept until a discard. The script `recovery/55` shows it.

@@ -1,6 +1,6 @@
 # A row of many long values ended every pool
 
-Date: 2027-01-07. Area: workers. Status: open. Ids: N235, N237, N238.
+Date: 2027-01-07. Area: workers. Status: fixed. Ids: N235, N237, N238.
 
 Bugs N235 and N237. Found by an independent test of [the fix of N212](a-confirmed-large-value-could-not-be-read.md).
 
@@ -24,5 +24,8 @@ If an operator discards one, a collector with too small a heap keeps the log fro
 **A local log's record** was held whole before it was counted, also by a reader that only passed it. Since 2027-01-09 a reader looks at its length first. One of over a quarter of the heap
 is too long for that process, whichever columns are asked for, and is skipped without being read. The test is `LongRecordsTest.aRecordThatIsLongerThanTheHeapFailsOnlyAtItsPosition`.
 
-**What is left.** [A row store's row](../security/a-long-row-of-a-row-store-ended-the-front.md) is bounded too. But every reader of a log takes a row of
-20 million characters, for which a heap of a few hundred MiB may be too small. That is the known issue N238.
+[A row store's row](../security/a-long-row-of-a-row-store-ended-the-front.md) is bounded too.
+
+**A small heap (N238).** Every reader of a log still took a row of 20 million characters. That ended `fedcat sql` with 96 MiB, and in Chinese a mover with 256 MiB.
+A reader now takes at most a sixteenth of its heap in characters. A list of structs takes far more for each, so `NestedHeap` counts the objects of a nested value against a third of the heap.
+The test is `LongRecordsTest.aRowThatAnIngestTakesEndsNoReaderWithASmallHeap`. The cost: below 330 MiB, a reader refuses some rows that it could just have read, such as 20 million ASCII letters with 128 MiB.
