@@ -2,11 +2,11 @@ package io.fedcat.stores.row;
 
 /** What the objects of one nested value take. A struct of three characters takes a hundred times that, so its length says too little. */
 final class NestedHeap {
-    private static final int PER_ELEMENT = 24;
+    private static final int PER_ELEMENT = 64;
     private static final int PER_ENTRY = 72;
     private static final int PER_MAP = 136;
 
-    /** A value is held twice: as it was parsed, and as it was fitted. */
+    /** A value is held as it was parsed, as it was fitted, and as an engine takes it. */
     private long left = Runtime.getRuntime().maxMemory() / 3;
 
     void addElement() {
