@@ -1,0 +1,11 @@
+# A damaged file that its owner has removed fails its group for good
+
+Date: 2027-01-09. Area: stores. Status: open. Ids: outside/96.
+
+**Found by** an independent test of a followed table of 5,000 files, at e5eb667c. 59b5f621, which has no checksums, reads the table.
+
+**How it shows.** A file of a followed table is damaged, and its owner deletes or replaces it. The follower takes that snapshot, which is sound. Queries still fail, and now call a sound file damaged, until the table is attached again.
+
+**Cause.** `SnapshotSums.changedSince` subtracts the checksum that the removed file has now, and not the one that it had. The sum of its group then fits no files. In a table of 2,048 files, most have another in their group.
+
+**Test.** `harness/known-issues/outside/96-a-removed-damaged-file-fails-its-group.py`.
