@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.event.Step;
@@ -90,6 +95,45 @@ class StrandedHoldsIT extends OnALog {
 
         assertThat(firstSegmentOf(log)).doesNotExist();
         assertThat(sharer.ids()).isEqualTo(range(0, 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstTableAtAnOldCopyLeavesALaterReadersRecords(boolean isTheOriginalLost) throws IOException {
+        create(log.toString(), "lanes: 1");
+        ingest("log", 0, 10).text();
+        move().text();
+        copyOfTheLog();
+        try (Stores stores = new Stores()) {
+            Retention.Departed source = new Retention.Departed(1, 0, 1, "log", SourceKind.LOG, log.toString());
+            ((LogStore) stores.open(CatalogId.random(), TableName.parse("other.reader"), source)).join(1, 1);
+        }
+        if (isTheOriginalLost) {
+            Disk.deleteTree(log);
+        }
+
+        assertThat(run("table relocate @ log --no-notice", copy).err()).contains("fedcat table trim " + table);
+        awaitHorizon();
+        run("collector @ --once").text();
+        assertThat(firstSegmentOf(copy)).exists();
+
+        run("table trim @ --yes").text();
+        run("collector @ --once").text();
+        assertThat(firstSegmentOf(copy)).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatWasMovedOrFreshlyCopiedIsStillTrimmed(boolean isMoved) throws IOException {
+        create(log.toString(), "lanes: 1");
+        ingest("log", 0, 10).text();
+        move().text();
+        Path to = isMoved ? Files.move(log, copy) : copyOfTheLog();
+
+        assertThat(run("table relocate @ log --no-notice", to).err()).doesNotContain("table trim");
+        awaitHorizon();
+        run("collector @ --once").text();
+        assertThat(firstSegmentOf(copy)).doesNotExist();
     }
 
     private void relocateAndCollect(Path to) {

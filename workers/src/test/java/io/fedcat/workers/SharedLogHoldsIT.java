@@ -33,12 +33,16 @@ import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whom a collector waits for before it trims a log. */
 class SharedLogHoldsIT extends OnOwnCatalog {
@@ -90,6 +94,95 @@ class SharedLogHoldsIT extends OnOwnCatalog {
 
         assertThat(collect(shipments.stores())).isEmpty();
         assertThat(isTrimmed()).isTrue();
+    }
+
+    enum OldCopy {
+        WITH_ITS_TIMES,
+        WITH_NEW_TIMES,
+        TRIMMED_WITH_NEW_TIMES,
+        FROM_BEFORE_PERMITS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCopyOfALogBelowLevel15IsKnownByTheTimesOfItsFiles(OldCopy kind) throws Exception {
+        Path log = dir.resolve(LOG);
+        shipments.handOff(8);
+        if (kind == OldCopy.TRIMMED_WITH_NEW_TIMES) {
+            awaitHorizon();
+            collect(shipments.stores());
+        }
+        makeTheLogOneOfLevel14();
+        if (kind == OldCopy.FROM_BEFORE_PERMITS) {
+            for (Path note : Volumes.filesIn(log, "takeover-")) {
+                Files.delete(note);
+            }
+            for (Path hold : Volumes.filesIn(log, "hold-v2-")) {
+                Files.move(hold, hold.resolveSibling("hold-old.json"));
+            }
+        }
+        Thread.sleep(kind == OldCopy.WITH_ITS_TIMES ? 0 : 1100);
+        Path older = Volumes.copy(log, dir.resolve("older"));
+        for (Path file : Volumes.filesIn(older, "")) {
+            Instant modified = Instant.now().minusSeconds(kind == OldCopy.WITH_ITS_TIMES ? 60 : 0);
+            Files.setLastModifiedTime(file, FileTime.from(modified));
+        }
+        ofAnotherCatalog().join(1, 4);
+        Disk.deleteTree(log);
+        Files.move(older, log);
+        LaneVector first = firstPositions();
+        Thread.sleep(kind == OldCopy.TRIMMED_WITH_NEW_TIMES ? 1100 : 0);
+        shipments.handOff(8);
+        awaitHorizon();
+
+        assertThat(collect(shipments.stores())).singleElement().asString().contains("put back", "table trim");
+        assertThat(firstPositions()).isEqualTo(first);
+
+        Trimming.permit(shipments.context("operator"), LOG, holders -> true);
+        collect(shipments.stores());
+        assertThat(firstPositions()).isNotEqualTo(first);
+    }
+
+    @Test
+    void aLogBelowLevel15ThatWasNeverCopiedIsTrimmedAfterTheUpgrade() throws Exception {
+        shipments.handOff(8);
+        Thread.sleep(1100);
+        shipments.handOff(8);
+        makeTheLogOneOfLevel14();
+        for (Path file : Volumes.filesIn(dir.resolve(LOG), "")) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+        }
+        awaitHorizon();
+
+        assertThat(collect(shipments.stores())).isEmpty();
+        assertThat(isTrimmed()).isTrue();
+    }
+
+    /** Its permit names no place. */
+    private void makeTheLogOneOfLevel14() throws IOException {
+        removeTheWatermark();
+        for (Path permit : Volumes.filesIn(dir.resolve(LOG), "takeover-permit-")) {
+            Files.writeString(permit, Files.readString(permit).replaceAll("(\"version\":\"?)\\d+", "$10"));
+        }
+    }
+
+    /** Not even root can create a directory where a link leads nowhere. */
+    @Test
+    void aReaderThatCannotWriteAmongTheRecordsJoinsAndIsRemembered() throws IOException {
+        shipments.handOff(8);
+        Path log = dir.resolve(LOG);
+        Disk.deleteTree(log.resolve("lane-0/readers"));
+        Files.createSymbolicLink(log.resolve("lane-0/readers"), dir.resolve("nowhere"));
+        for (String board : List.of("holds", "roster")) {
+            Volumes.copy(log.resolve(board), dir.resolve(board));
+        }
+        ofAnotherCatalog().join(1, 4);
+        for (String board : List.of("holds", "roster")) {
+            Disk.deleteTree(log.resolve(board));
+            Files.move(dir.resolve(board), log.resolve(board));
+        }
+
+        assertTrimmedOnlyAfterAPermit(AUDIT.toString());
     }
 
     private void removeTheWatermark() throws IOException {
@@ -257,11 +350,11 @@ class SharedLogHoldsIT extends OnOwnCatalog {
     }
 
     private boolean isTrimmed() {
+        return !firstPositions().equals(LaneVector.zeros(4));
+    }
+
+    private LaneVector firstPositions() {
         Table table = shipments.table();
-        return !shipments
-                .stores()
-                .log(table, table.source(LOG))
-                .firstPositions(4)
-                .equals(LaneVector.zeros(4));
+        return shipments.stores().log(table, table.source(LOG)).firstPositions(4);
     }
 }

@@ -11,12 +11,14 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.FormerLocation;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /** What must lie on the copy of a local log before a table's relocation to it is saved. A topic has no copies. */
@@ -28,6 +30,7 @@ record LogArrival(FedcatClient catalog, Stores stores, Table table, Source old, 
                 || !new Location(location).isLocal()) {
             return;
         }
+        inheritPermit();
         // In quarantine the log may be a living catalog's. The check that lifts it takes the hold.
         if (!old.isUnwritten() && !isInQuarantine()) {
             hold(old.at(location));
@@ -36,6 +39,36 @@ record LogArrival(FedcatClient catalog, Stores stores, Table table, Source old, 
             noteFormerLocations();
         } catch (StoreException outOfReach) {
             // Whoever goes on reading an old location is then told of the hold.
+        }
+    }
+
+    /** Only the original can tell that no table has begun to read it since the copy was made. */
+    private void inheritPermit() {
+        try {
+            if (old.lanes().identity() != null) {
+                stores.log(table, old).allReaders().ifPresent(stores.log(table, old.at(location))::inheritPermit);
+            }
+        } catch (StoreException perhapsWhyItIsRelocated) {
+            // The copy then needs a permit of its own.
+        }
+    }
+
+    /** Says, for people, what a local log at which a table has arrived needs before it is trimmed, if anything. */
+    static Optional<String> adviceFor(Table table, Source relocated) {
+        if (relocated.kind() != SourceKind.LOG || !new Location(relocated.location()).isLocal()) {
+            return Optional.empty();
+        }
+        try (Stores stores = new Stores()) {
+            LogStore log = stores.log(table, relocated);
+            return log.holds().isHeldBy(table.name()) && log.allReaders().isEmpty()
+                    ? Optional.of(
+                            ("This copy is not trimmed yet, since it may be from before another table began to read the log."
+                                            + " Relocate every table that is to read it, in every catalog. Then: fedcat table trim %s %s")
+                                    .formatted(table.name(), relocated.name()))
+                    : Optional.empty();
+        } catch (StoreException outOfReach) {
+            // The collector says it too.
+            return Optional.empty();
         }
     }
 

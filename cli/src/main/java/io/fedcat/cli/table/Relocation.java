@@ -18,6 +18,7 @@ import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -64,6 +65,16 @@ record Relocation(TableEditor editor, TableName name, String source, String loca
             }
         }
         return outcome;
+    }
+
+    /** What an operator still has to do once it is saved. */
+    Optional<String> advice() {
+        return editor.catalog()
+                .cut(name)
+                .thenApply(cut -> Optional.of(cut.table()))
+                .exceptionally(droppedOrOutOfReach -> Optional.empty())
+                .join()
+                .flatMap(table -> table.find(source).flatMap(relocated -> LogArrival.adviceFor(table, relocated)));
     }
 
     private Outcome<Receipt.Committed> edit(Function<Table, Change> change) {

@@ -323,6 +323,7 @@ public final class TableCommand extends CatalogCommand {
                                         catalog().catalogTag().join().restoredAt()))),
                 "Relocated " + source);
         NamePlating.post(catalog(), StoreSettings.ofThisProcess(), name);
+        relocation.advice().ifPresent(this::note);
     }
 
     @Command(description = "Say where and when 'fedcat workers' moves the rows of a log or a row store.")

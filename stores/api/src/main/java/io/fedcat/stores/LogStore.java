@@ -38,6 +38,14 @@ public interface LogStore extends LaneStore {
      */
     boolean permitTrimming(Predicate<List<Holder>> areAll);
 
+    /** The tables, of any catalog, that read the log. It is empty unless a permit says that none is missing. */
+    default Optional<List<Holder>> allReaders() {
+        return holds().allReaders();
+    }
+
+    /** Lets a copy of a log keep its permit, if it knows {@linkplain #allReaders these}. It must come before the copy's first use. */
+    default void inheritPermit(List<Holder> readersOfOriginal) {}
+
     /** What all the tables that read the log need of it. */
     Holds holds();
 

@@ -96,8 +96,7 @@ public final class Holds {
     /** It must come before a table writes about itself on either board. */
     private void callRoll(TableName table, long version) {
         // A log that was being trimmed before there were permits goes on being trimmed.
-        permit.grantIf(names -> names.stream()
-                .anyMatch(name -> name.startsWith(Notes.HOLD) && !name.startsWith(Notes.HOLD_SINCE_PERMITS)));
+        permit.grantIf(TrimPermit::isImpliedBy);
         RollCall roll = new RollCall(notes, roster);
         roll.carryLossOver(
                 new Roster.Entry(catalogId, table, version), () -> keepMarks().keepAll(table, version));
@@ -125,6 +124,24 @@ public final class Holds {
             absent.forEach(readers::removeUnlessHolding);
         }
         return granted;
+    }
+
+    /** Whether collectors may trim the log, as far as its permit goes. */
+    public boolean isPermitted() {
+        Map<String, byte[]> all = notes.board().read();
+        return permit.isAmong(all) || TrimPermit.isImpliedBy(all.keySet());
+    }
+
+    /** See {@link io.fedcat.stores.LogStore#allReaders}. */
+    public Optional<List<Holder>> allReaders() {
+        Map<String, byte[]> all = notes.board().read();
+        if (!permit.isAmong(all)) {
+            return Optional.empty();
+        }
+        List<Holder> known = new ArrayList<>(readers.forgotten().values());
+        known.addAll(holdersOf(Notes.among(all, Notes::isHoldOrFloor, note -> !note.isFloor())));
+        roster.list().entries().forEach(entry -> known.add(new Holder(entry.catalogId(), entry.table())));
+        return Optional.of(known);
     }
 
     /** Stops all trimming until it is {@linkplain #permitTrimming permitted} again. */

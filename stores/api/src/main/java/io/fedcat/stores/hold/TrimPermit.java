@@ -25,6 +25,14 @@ record TrimPermit(Board board) {
     // hold.
     private static final String QUESTION = KeepMarks.TAKEOVER + "question-";
     private static final String ANSWER = KeepMarks.TAKEOVER + "permit-";
+    private static final String WITHDRAWN = KeepMarks.TAKEOVER + "withdrawn-";
+
+    /** Whether notes of these names show that the log was being trimmed before there were permits. */
+    static boolean isImpliedBy(Set<String> names) {
+        return names.stream()
+                        .anyMatch(name -> name.startsWith(Notes.HOLD) && !name.startsWith(Notes.HOLD_SINCE_PERMITS))
+                && names.stream().noneMatch(name -> name.startsWith(WITHDRAWN));
+    }
 
     /** @param notes one reading of the board */
     boolean isAmong(Map<String, byte[]> notes) {
@@ -76,6 +84,9 @@ record TrimPermit(Board board) {
 
     /** For a board that turns out to be older than it was. */
     void withdraw() {
+        if (isImpliedBy(board.read().keySet())) {
+            board.post(WITHDRAWN + UUID.randomUUID(), naming(0));
+        }
         withdraw(anyPlace -> true);
     }
 

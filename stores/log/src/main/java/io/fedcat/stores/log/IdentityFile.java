@@ -26,15 +26,17 @@ record IdentityFile(Path directory) {
     private static final String NAME = "identity";
     private static final int MAX_BYTES = 1024;
 
+    Path path() {
+        return directory.resolve(NAME);
+    }
+
     @Nullable
     String read() {
         try {
-            String identity =
-                    new String(DiskFiles.read(directory.resolve(NAME), MAX_BYTES), StandardCharsets.UTF_8).strip();
+            String identity = new String(DiskFiles.read(path(), MAX_BYTES), StandardCharsets.UTF_8).strip();
             // Errors show an identity to the table's readers, so no other text may pass for one.
             if (!SourceSpec.MARKER.matcher(identity).matches()) {
-                throw new StoreException(
-                        "expected a UUID in %s; found something else".formatted(directory.resolve(NAME)));
+                throw new StoreException("expected a UUID in %s; found something else".formatted(path()));
             }
             return identity;
         } catch (NoSuchFileException none) {
@@ -56,7 +58,7 @@ record IdentityFile(Path directory) {
 
     private long micros(String attribute) {
         try {
-            return ((FileTime) Files.getAttribute(directory.resolve(NAME), attribute, LinkOption.NOFOLLOW_LINKS))
+            return ((FileTime) Files.getAttribute(path(), attribute, LinkOption.NOFOLLOW_LINKS))
                     .to(TimeUnit.MICROSECONDS);
         } catch (NoSuchFileException none) {
             return 0;
@@ -99,7 +101,7 @@ record IdentityFile(Path directory) {
                     Disk.sync(draft);
                     DiskFiles.createIfAbsent(neverHeld(identity));
                     // Unlike a rename, a link cannot replace the identity that another process gave it meanwhile.
-                    DiskFiles.createLink(directory.resolve(NAME), draft);
+                    DiskFiles.createLink(path(), draft);
                 } catch (FileAlreadyExistsException lostTheRace) {
                     // The other identity serves as well.
                     DiskFiles.deleteIfExists(neverHeld(identity));

@@ -68,14 +68,30 @@ final class LocalLog implements LogStore {
         this.holds = new Holds(
                 new MirroredFloors(board, new DirectoryBoard(directory.resolve("floors"))),
                 new DirectoryBoard(directory.resolve("roster")),
-                Optional.of(new DirectoryBoard(directory.resolve("lane-0").resolve("readers"))),
+                Optional.of(new BoardWithSpare(
+                        new DirectoryBoard(directoryOf(0).resolve("readers")),
+                        new DirectoryBoard(directory.resolve("readers")))),
                 tenancy.catalogId());
-        this.watermark = new Watermark(
-                board,
-                tenancy.location(),
-                holds::withdrawPermit,
-                () -> holds.withdrawPermitOfPlaceBelow(identityFile.created()));
+        this.watermark = new Watermark(board, tenancy.location(), holds::withdrawPermit, this::checkWithoutWatermark);
         this.proofs = new CopyProofs(holds, tenancy, this::check);
+    }
+
+    /** Only earlier releases have used the log, if any has. */
+    private void checkWithoutWatermark() {
+        holds.withdrawPermitOfPlaceBelow(identityFile.created());
+        if (holds.isPermitted()
+                && watermark.isAbsent()
+                && new FileTimes(directory, identityFile.path()).areThoseOfACopy(laneDirectories())) {
+            holds.withdrawPermit();
+        }
+    }
+
+    private List<Path> laneDirectories() {
+        try {
+            return lanesOnDisk().stream().mapToObj(this::directoryOf).toList();
+        } catch (IOException e) {
+            throw new StoreException("could not list the lanes of the log in " + directory, e);
+        }
     }
 
     @Override
@@ -106,6 +122,21 @@ final class LocalLog implements LogStore {
         requireSameLog();
         watermark.check();
         return holds.permitTrimming(areAll);
+    }
+
+    @Override
+    public Optional<List<Holder>> allReaders() {
+        requireSameLog();
+        watermark.check();
+        return holds.allReaders();
+    }
+
+    @Override
+    public void inheritPermit(List<Holder> readersOfOriginal) {
+        requireSameLog();
+        if (holds.allReaders().filter(own -> own.containsAll(readersOfOriginal)).isPresent()) {
+            watermark.checkAsACopy();
+        }
     }
 
     @Override
@@ -325,9 +356,9 @@ final class LocalLog implements LogStore {
             } else {
                 keepAllIfBlank(retention.version());
             }
+            watermark.check();
             holds.move(tenancy.table(), retention.version(), start, published);
             noteHold();
-            watermark.check();
             LaneVector limit = trimLimit(retention).below();
             LaneVector unheld = firstPositions(limit.size()).hasReached(limit)
                     ? LaneVector.EMPTY
@@ -457,6 +488,10 @@ final class LocalLog implements LogStore {
     }
 
     private Lane lane(int number) {
-        return lanes.computeIfAbsent(number, unused -> new Lane(directory.resolve("lane-" + number), segmentBytes));
+        return lanes.computeIfAbsent(number, unused -> new Lane(directoryOf(number), segmentBytes));
+    }
+
+    private Path directoryOf(int lane) {
+        return directory.resolve("lane-" + lane);
     }
 }

@@ -23,9 +23,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Tells a log from a copy that was put in its place, whose holds may be from before a table began to read it. It is a blank note among
- * the holds, and a second one that describes the first one's file by what no tool copies. A copy in another place is a log of its own, which
- * has only the readers that come to it.
+ * Tells a log from a copy, whose holds may be from before a table began to read it. It is a blank note among the holds, and a second one
+ * that describes the first one's file by what no tool copies.
  *
  * @param onCopy is run before a copy gets a watermark of its own
  * @param onNone is run before a log gets its first
@@ -43,15 +42,24 @@ record Watermark(DirectoryBoard board, Location location, Runnable onCopy, Runna
     }
 
     void check() {
-        check(false);
+        check(false, false);
+    }
+
+    /** For a copy that has all the readers of its original. That does not excuse one which was put back where it had been used. */
+    void checkAsACopy() {
+        check(false, true);
+    }
+
+    boolean isAbsent() {
+        return read().isEmpty();
     }
 
     /** For a new reader. A tool that puts back only the files which differ must then copy the old watermark. */
     void checkAndRenew() {
-        check(true);
+        check(true, false);
     }
 
-    private void check(boolean renews) {
+    private void check(boolean renews, boolean hasAllReaders) {
         List<String> here = Stream.of(location.path().toString(), location.resolved())
                 .map(path -> UUID.nameUUIDFromBytes(path.getBytes(UTF_8)).toString())
                 .toList();
@@ -65,7 +73,7 @@ record Watermark(DirectoryBoard board, Location location, Runnable onCopy, Runna
                 places.addAll(noted.places());
             } else if (found.isPresent()) {
                 isDue = true;
-                if (!Collections.disjoint(noted.places(), here)) {
+                if (!hasAllReaders || !Collections.disjoint(noted.places(), here)) {
                     onCopy.run();
                 }
             }
