@@ -1,6 +1,6 @@
 # A lost copy of a dead file is not written again
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/40.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/40.
 
 **Found** as a lead of an independent test of the core.
 
@@ -8,6 +8,9 @@ Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/40.
 
 **Cause.** `IcebergDeadFiles.lost` counts a file only once both copies are gone.
 
-**What was weighed, and not built.** A collector could copy the file back. But its name has the token of its first writer, and a restore's check takes a new file under an old token for a sign that the old catalog still writes.
+**Fix.** Each round, the collector writes a copy again that is gone or shorter than the other, once that one has passed its checksum. An earlier release's files get their twins so too. It warns if it cannot.
+The new copy has its first writer's token, which a restore's check would take for a sign that the old catalog still writes. So that check goes by the older of the two.
 
-**Test.** `harness/known-issues/leads/40-a-lost-twin-is-not-written-again.py`.
+**Test.** `EditorIT.aCollectorWritesALostCopyOfADeadFileAgain`.
+
+**Cost.** Two more listings in a collector's round, for a table that has dead files. A copy that is damaged at its full length is not looked for.

@@ -23,6 +23,7 @@ import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.dead.DeadSet;
@@ -45,6 +46,7 @@ import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -255,6 +257,33 @@ class EditorIT extends OnOneTable {
 
         Files.move(copy, lost);
         assertSound();
+    }
+
+    @Test
+    void aCollectorWritesALostCopyOfADeadFileAgain() throws IOException {
+        correct(List.of(deletion(201)));
+        String name = shipments.table().edits().dead().get(0).path();
+        Path first = ownDirectory().resolve("metadata/" + name);
+        Path twin = ownDirectory().resolve("twins/" + name + ".twin");
+        byte[] whole = Files.readAllBytes(first);
+        FileStore store =
+                shipments.stores().files(shipments.table(), shipments.table().source(FILES));
+
+        for (Path lost : List.of(first, twin)) {
+            Instant before = Instant.now();
+            Files.delete(lost);
+            shipments.collect();
+            assertThat(lost).hasBinaryContent(whole);
+            if (lost.equals(first)) {
+                assertThat(store.traces(Long.MAX_VALUE).lastOlderWrite().orElseThrow())
+                        .as("a restore's check takes it for no write")
+                        .isBefore(before);
+            }
+
+            Files.write(lost, Arrays.copyOf(whole, 3));
+            shipments.collect();
+            assertThat(lost).hasBinaryContent(whole);
+        }
     }
 
     @Test

@@ -49,6 +49,7 @@ public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
 
     private static final String WHOLE_TABLE = "";
+    private static final String DEAD_FILES = "dead files";
 
     private final TableClient catalog;
     private final Salvages salvages;
@@ -143,6 +144,17 @@ public final class Collector extends Worker {
     private void collectCacheAndKeepRoom(Table table, Retention retention) {
         TableCache.homeOf(table).ifPresent(home -> cache.collect(table, home, retention.horizon()));
         table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
+        table.editStore().ifPresent(home -> mendDeadFiles(table, home, retention));
+    }
+
+    private void mendDeadFiles(Table table, Source home, Retention retention) {
+        try {
+            context.stores().files(table, home).deadFiles().mend(retention.lastToken(), table.edits());
+            reportWithheld(DEAD_FILES, List.of());
+        } catch (StoreException e) {
+            // The survey reports a file that has no copy left.
+            reportWithheld(DEAD_FILES, List.of(String.valueOf(e.getMessage())));
+        }
     }
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */

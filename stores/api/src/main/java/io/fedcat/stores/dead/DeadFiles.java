@@ -43,4 +43,11 @@ public interface DeadFiles {
 
     /** Those of these files that the store's listing lacks. */
     List<DeadFile> lost(Edits edits);
+
+    /**
+     * Writes each copy of these files again that is gone or cut short, from the other one.
+     *
+     * @param asOf a token or version of the catalog that asks
+     */
+    void mend(long asOf, Edits edits);
 }

@@ -15,6 +15,7 @@ import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMemory;
 import io.fedcat.stores.key.NotedDelete;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
@@ -86,11 +87,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     @Override
     public void readGraves(DeadFile file, int orderColumns, BiConsumer<Key, Grave> action) {
         // The graves are passed on before their checksum is seen, so a sound copy is chosen first.
-        String sound = readEither(pathOf(file), copy -> in -> {
-            in.transferTo(OutputStream.nullOutputStream());
-            requireChecksum(pathOf(file), GRAVES, in);
-            return copy;
-        });
+        String sound = readEither(pathOf(file), copy -> checking(pathOf(file), GRAVES, copy));
         read(sound, in -> {
             Graves.read(in, orderColumns, action);
             requireChecksum(pathOf(file), GRAVES, in);
@@ -211,6 +208,49 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         return edits.dead().stream()
                 .filter(file -> !census.has(pathOf(file)) && !census.has(twinOf(file.path())))
                 .toList();
+    }
+
+    @Override
+    public void mend(long asOf, Edits edits) {
+        DataFileCensus census = new DataFileCensus(io, layout);
+        for (DeadFile file : edits.dead()) {
+            String first = pathOf(file);
+            String twin = twinOf(first);
+            long ofFirst = census.lengthsIn(layout.metadataDirectory()).getOrDefault(Layout.nameOf(first), -1L);
+            long ofTwin = census.lengthsIn(layout.twins()).getOrDefault(Layout.nameOf(twin), -1L);
+            if (ofFirst != ofTwin) {
+                // Only ever the shorter one is replaced, so two collectors cannot delete both.
+                String whole = ofFirst > ofTwin ? first : twin;
+                read(whole, checking(first, file.holdsGraves() ? GRAVES : ENDING, whole));
+                admit.accept(asOf);
+                copy(
+                        whole,
+                        ofFirst > ofTwin ? layout.newTwin(Layout.nameOf(twin)) : first,
+                        Math.min(ofFirst, ofTwin) >= 0);
+            }
+        }
+    }
+
+    private void copy(String from, String to, boolean replaces) {
+        try (InputStream in = io.newInputFile(from).newStream()) {
+            if (replaces) {
+                io.deleteFile(to);
+            }
+            try (OutputStream out = io.newOutputFile(to).create()) {
+                in.transferTo(out);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not write %s again, of which only one copy is left".formatted(to), e);
+        }
+    }
+
+    /** It gives the path of the copy that it has checked. */
+    private static Decoder<String> checking(String path, String ending, String copy) {
+        return in -> {
+            in.transferTo(OutputStream.nullOutputStream());
+            requireChecksum(path, ending, in);
+            return copy;
+        };
     }
 
     static boolean holdsOrigins(String name) {

@@ -8,12 +8,15 @@ import io.fedcat.stores.dead.IssuedOrigins;
 import io.fedcat.stores.dead.KeptDeaths;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.io.FileInfo;
@@ -120,12 +123,26 @@ record Takeovers(
     Traces traces(long restore) {
         return layout.attempt(
                 "list",
-                () -> ownFiles()
+                () -> withoutLaterCopies(ownFiles())
                         .map(file -> new Traces(
                                 Optional.of(Instant.ofEpochMilli(file.createdAtMillis()))
                                         .filter(time -> tokenOf(file) < restore),
                                 tokenOf(file)))
                         .reduce(new Traces(Optional.empty(), fence.highest()), Traces::plus));
+    }
+
+    /** A dead file's copy that a collector has written again has its first writer's token, and so says nothing of that writer. */
+    private Stream<FileInfo> withoutLaterCopies(Stream<FileInfo> files) {
+        return files
+                .collect(Collectors.toMap(
+                        file -> file.location().endsWith(IcebergDeadFiles.TWIN)
+                                ? layout.metadataDirectory()
+                                        + Layout.nameOf(file.location()).replace(IcebergDeadFiles.TWIN, "")
+                                : file.location(),
+                        file -> file,
+                        BinaryOperator.minBy(Comparator.comparingLong(FileInfo::createdAtMillis))))
+                .values()
+                .stream();
     }
 
     private Stream<FileInfo> ownFiles() {
