@@ -29,6 +29,7 @@ import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.purge.Purge;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
@@ -157,6 +158,11 @@ class ForgottenWritesIT {
         assertThat(failuresOfCollector(edited)).singleElement().asString().contains("gone back");
         assertThatThrownBy(() -> delete(edited, 2)).hasMessageContaining("gone back");
         assertThatThrownBy(() -> Sweep.run(edited.context("operator"))).hasMessageContaining("gone back");
+    }
+
+    @Test
+    void aPurgeDoesNotSucceedOnATableWhoseOnlyDeletionIsForgotten() {
+        assertThatThrownBy(new Purge(edited.context("purge"))::round).hasMessageContaining("gone back");
     }
 
     @Test

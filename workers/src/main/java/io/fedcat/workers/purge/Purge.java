@@ -155,6 +155,9 @@ public final class Purge {
             if (found.isEmpty()) {
                 files.eraseCachedBounds(found);
             }
+        } else {
+            // A catalog that has gone back may have forgotten the table's only deletions.
+            ConfirmedRows.requireShown(context, found.table());
         }
         if (found.isNeeded()) {
             neededAt = found.table().changedAt();
