@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.backup.BackupDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +73,15 @@ class RestoredCatalogIT {
         try (LocalCluster original = cluster("original").start()) {
             BackedUpTable table = new BackedUpTable(original, dir, "t.t");
             table.run(create.formatted(earlier, dir.resolve("old"))).text();
+            try (FedcatClient client = original.connect()) {
+                for (int other = 0; other < 40; other++) {
+                    CreateTable elsewhere = new CreateTable(
+                            new TableName("t", "a" + other),
+                            List.of(new ColumnSpec("id", ColumnType.of(ColumnType.Kind.LONG), false)),
+                            List.of(SourceSpec.log("s", "/elsewhere/" + other, 1)));
+                    client.submit(Commit.of("test", elsewhere)).join().orThrow();
+                }
+            }
             table.run("backup create " + dir.resolve("backup")).text();
             table.run(create.formatted(later, dir.resolve("old"))).text();
             table.run("ingest TABLE " + Files.writeString(dir.resolve("rows.csv"), "id\n1\n"))

@@ -7,7 +7,6 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
-import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.SourceKind;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class FormerStoreDirectories {
     /** A file in a store directory, with a line for each former one. */
     private static final String NOTE = "fedcat-before-restore";
-
-    private static final int NEIGHBOURS = 32;
 
     private FormerStoreDirectories() {}
 
@@ -96,11 +93,10 @@ public final class FormerStoreDirectories {
                     .findFirst();
             if (found.isEmpty() && given == null) {
                 // Such a place may be one that the table had left, or a living original's. Only the operator knows.
-                aroundOtherTables(catalog, name)
-                        .filter(former ->
-                                relative.stream().allMatch(source -> isOwnOrAbsent(former.resolve(source.location()))))
-                        .filter(hadTheTable)
-                        .findFirst()
+                new Neighbours(catalog, name)
+                        .findDirectory(former ->
+                                relative.stream().allMatch(source -> isOwnOrAbsent(former.resolve(source.location())))
+                                        && hadTheTable.test(former))
                         .ifPresent(former -> {
                             throw ExitCode.REFUSED.failure(
                                     "expected a --store-dir, since a table %s that the restore has lost had stores in %s. Name that directory to find its rows, or else another"
@@ -129,24 +125,6 @@ public final class FormerStoreDirectories {
         } catch (IOException e) {
             return e instanceof NoSuchFileException;
         }
-    }
-
-    /** The directories above the local stores of the first few tables, of the namespace and then of the catalog. */
-    private static Stream<Path> aroundOtherTables(FedcatClient catalog, TableName name) {
-        return Stream.of(catalog.tables(name.namespace(), null, NEIGHBOURS), catalog.tables(null, null, NEIGHBOURS))
-                .flatMap(page ->
-                        Blocking.await(page.thenApply(TableList::tables).exceptionally(mayNotAsk -> List.of()))
-                                .stream())
-                .map(TableList.Entry::name)
-                .distinct()
-                .flatMap(other -> Blocking.await(catalog.cut(other)
-                                .thenApply(cut -> cut.table().sources())
-                                .exceptionally(mayNotRead -> List.of()))
-                        .stream())
-                .map(source -> new Location(source.location()))
-                .filter(Location::isLocal)
-                .flatMap(location -> Stream.iterate(location.path().getParent(), Objects::nonNull, Path::getParent))
-                .distinct();
     }
 
     /** A table that was dropped must not get the rows of its log back. */
