@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table came after the backup, moved two records and inserted a row, and is created again after the restore. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
@@ -63,15 +65,37 @@ class LaterTableIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soItDoesAfterALostRelocationButNotOnAMereCopy(boolean wasRelocated) throws IOException {
+        Path copy = copyOfTheFiles();
+        if (wasRelocated) {
+            table.run("table relocate TABLE files", copy).text();
+        }
+        restore();
+        createAt(copy);
+
+        table.run("backup discard TABLE --yes --give-up 1").text();
+
+        try (Stream<Path> left = Files.walk(table.place("files"))) {
+            assertThat(left.anyMatch(file -> file.toString().endsWith(".parquet")))
+                    .isEqualTo(!wasRelocated);
+        }
+    }
+
+    private void createAt(Path files) throws IOException {
+        String definition = Files.readString(dir.resolve("table.yaml"))
+                .replace(table.place("files").toString(), files.toString());
+        table.run("table create -f", table.write("again.yaml", definition)).text();
+    }
+
     @Test
     void itIsFoundRightAfterARelocation() throws IOException {
         Path copy = copyOfTheFiles();
         Disk.deleteTree(copy.resolve("fedcat-tables"));
         table.run("table relocate TABLE files", copy).text();
         restore();
-        String definition = Files.readString(dir.resolve("table.yaml"))
-                .replace(table.place("files").toString(), copy.toString());
-        table.run("table create -f", table.write("again.yaml", definition)).text();
+        createAt(copy);
 
         assertThat(table.run("backup export TABLE --json", dir.resolve("later"))
                         .json()

@@ -6,15 +6,19 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.table.Source;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.recovery.TableRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +70,39 @@ class DiscardedRowsIT extends OnOwnCatalog {
         }
 
         assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactlyInAnyOrder(0L, 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"log, false", "rows, false", "log, true"})
+    void soDoesOneAfterADiscardThatLeftNoNotes(String source, boolean isOneDeleted) throws IOException {
+        shipments.ingest(source, 2);
+        moveAndLoseAll(source);
+        Exported.afterSalvage(shipments, dir).ingestInto(source);
+        shipments.ingest(source, 2);
+        shipments.move(source, FILES);
+        discard();
+        for (Path note : Volumes.filesIn(dir, "places-discarded-")) {
+            Files.delete(note);
+        }
+        if (isOneDeleted) {
+            delete(0);
+        }
+        moveAndLoseAll(source);
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing"))
+                .containsExactlyInAnyOrderElementsOf(isOneDeleted ? List.of(1L, 2L, 3L) : List.of(0L, 1L, 2L, 3L));
+    }
+
+    @Test
+    void equalRowsAreAllMissingAfterEachSalvage() throws IOException {
+        new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 7L), Map.of("id", 7L)));
+        for (int round = 0; round < 2; round++) {
+            moveAndLoseAll(LOG);
+            Exported exported = Exported.afterSalvage(shipments, dir);
+            assertThat(idsIn(exported, "missing")).containsExactly(7L, 7L);
+            exported.ingestInto(LOG);
+            discard();
+        }
     }
 
     @Test
@@ -128,6 +165,26 @@ class DiscardedRowsIT extends OnOwnCatalog {
         moveAndLoseAll("later");
 
         assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).hasSize(8);
+    }
+
+    @Test
+    void aDiscardWhileTheLogIsDetachedCountsOnceItIsBack() throws IOException {
+        shipments.ingest(LOG, 2);
+        moveAndLoseAll(LOG);
+        Exported.afterSalvage(shipments, dir).ingestInto(ROWS);
+        Source log = shipments.table().source(LOG);
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+        awaitHorizon();
+        discard();
+        shipments.commit(new AttachSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                SourceSpec.log(LOG, log.location(), 4).startingAt(log.lanes().end())));
+        shipments.ingest(LOG, 1);
+        moveAndLoseAll(LOG);
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactly(2L);
     }
 
     private void attachLaterLog(String directory) {

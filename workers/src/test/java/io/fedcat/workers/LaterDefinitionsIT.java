@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -114,6 +115,82 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         assertThatThrownBy(() -> recovery.export(
                         dir.resolve("wrong"), Set.of(shipments.table().id())))
                 .hasMessageContaining("ids from before a restore");
+    }
+
+    @Test
+    void theIdOfAnotherLivingTableIsRefused() throws IOException {
+        CreateTable creation = shipments.creation();
+        TableName other = TableName.parse("other.neighbour");
+        shipments.commit(new CreateTable(other, creation.columns(), creation.sources()));
+        long living = shipments.client().cut(other).join().table().id();
+        loseWithItsPlates(() -> {
+            insert("edited", 100);
+            shipments.ingest(ROWS, 2);
+        });
+
+        assertThatThrownBy(() -> Exported.recovery(shipments).export(dir.resolve("wrong"), Set.of(living)))
+                .hasMessageContaining(other + " has the id");
+    }
+
+    @Test
+    void aLostColumnsValuesDoNotGoToAColumnThatIsNamedLikeItsField() throws IOException {
+        backUp();
+        String field = "c" + (shipments.table().schema().columns().size() + 1);
+        shipments.alter(new SchemaEdit.Add("secret", ColumnType.parse("string"), false));
+        new Ingester(shipments.context("ingester"), ROWS).write(List.of(Map.of("id", 1L, "secret", "x")));
+        restoreAndCheck();
+        shipments.alter(new SchemaEdit.Add("first", ColumnType.parse("string"), false));
+        shipments.alter(new SchemaEdit.Add(field, ColumnType.parse("string"), false));
+
+        assertThat(export().rows("missing"))
+                .singleElement()
+                .satisfies(row -> assertThat(row.get(field)).isNull())
+                .satisfies(row -> assertThat(row).containsEntry(field + "_", "x"));
+    }
+
+    @Test
+    void aTableWithoutNamePlatesThatReplacedARestoredOneIsFound() throws IOException {
+        backUp();
+        shipments.drop();
+        shipments.commit(shipments.creation());
+        insert("folded", 100);
+        shipments.fold();
+        Disk.deleteTree(dir.resolve(FILES).resolve("fedcat-tables"));
+        Disk.deleteTree(dir.resolve(ROWS).resolve("fedcat-tables"));
+        restoreAndCheck();
+
+        assertThat(export().rows("missing"))
+                .extracting(row -> row.get("status"))
+                .containsExactly("folded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itsOlderFilesGiveNoValueToTheColumnThatHasTakenAName(boolean isFoldedLast) throws IOException {
+        SchemaEdit rename = new SchemaEdit.Rename("status", "former");
+        SchemaEdit add = new SchemaEdit.Add("status", ColumnType.parse("string"), false);
+        loseWithItsPlates(() -> {
+            insert("old", 100);
+            shipments.fold();
+            shipments.alter(rename);
+            shipments.alter(add);
+            new Ingester(shipments.context("ingest"), ROWS).write(List.of(Map.of("id", 101L, "status", "new")));
+            shipments.move(ROWS, FILES);
+            if (isFoldedLast) {
+                shipments.fold();
+            }
+        });
+        if (isFoldedLast) {
+            for (Path copied : Volumes.filesIn(dir.resolve(FILES), "/data/")) {
+                Files.setLastModifiedTime(copied, FileTime.from(Instant.now()));
+            }
+        }
+        shipments.alter(rename);
+        shipments.alter(add);
+
+        assertThat(export().rows("missing"))
+                .extracting(row -> row.get("former") + " " + row.get("status"))
+                .containsExactlyInAnyOrder("old null", "null new");
     }
 
     /** Leaves the stores as a release below level 14 would, and creates the table again. */

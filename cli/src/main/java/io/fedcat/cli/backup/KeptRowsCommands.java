@@ -55,16 +55,22 @@ abstract class KeptRowsCommands extends CatalogCommand {
                 take(table, locations, recovery -> recovery.export(directory, lostIds == null ? Set.of() : lostIds));
         export.unreadable().forEach((name, why) -> note("%s cannot be read: %s".formatted(name, why)));
         long restoredAt = catalog().catalogTag().join().restoredAt();
-        if (restoredAt > 0
-                && export.rows() == 0
-                && Cuts.tableUnlessDropped(catalog(), table)
-                        .filter(found -> found.id() > restoredAt)
-                        .isPresent()) {
-            note(
-                    "%s was created after the restore. If a lost table had its name, its rows were looked for only at this one's locations. A relative path may have led elsewhere before the restore"
-                            .formatted(table));
-            note(
-                    "a release below format level 14 may have left no name with its rows. If a directory CATALOG-ID-SOURCE or a schema fedcat_CATALOG_ID_SOURCE has them, add: --lost-id ID");
+        if (restoredAt > 0 && export.rows() == 0) {
+            boolean isLater = Cuts.tableUnlessDropped(catalog(), table)
+                    .filter(found -> found.id() > restoredAt)
+                    .isPresent();
+            if (isLater) {
+                note(
+                        "%s was created after the restore. If a lost table had its name, its rows were looked for only at this one's locations. A relative path may have led elsewhere before the restore"
+                                .formatted(table));
+            }
+            // Backups name their voters from format level 15 on.
+            if (isLater
+                    || catalog().cluster().restores(null).join().restores().stream()
+                            .anyMatch(restore -> restore.voters().isEmpty())) {
+                note(
+                        "a release below format level 14 may have left no name with the rows of a table that it created after the backup. If a directory CATALOG-ID-SOURCE or a schema fedcat_CATALOG_ID_SOURCE has them, add: --lost-id ID");
+            }
         }
         print(
                 new Exported(

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -195,15 +196,20 @@ public interface FileStore extends Store {
 
     DeadFiles deadFiles();
 
+    /** Whether a salvage wrote the snapshot of these bounds, or an earlier one. It reads nothing. */
+    boolean stemsFromASalvage(FileBounds bounds);
+
     SavedEdits savedEdits();
 
     NamePlates namePlates();
 
     /**
-     * Those of some tables whose snapshots at this location have this table's name, each with the names of its columns by their ids.
-     * On an object store it lists the files of all the location's tables.
+     * Those of some tables whose snapshots at this location have this table's name. On an object store it lists the files of all the location's tables.
      */
-    Map<Long, Map<Integer, String>> foldedNamesakes(LongPredicate tableIds);
+    Set<Long> foldedNamesakes(LongPredicate tableIds);
+
+    /** By their fields, as the last snapshot or the last data file has them, whichever is newer. It is for a table that no catalog has. */
+    Map<Integer, String> lastColumnNames();
 
     RescuedRows rescuedRows();
 

@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.hold.Board;
@@ -50,8 +51,12 @@ public final class Notices {
     }
 
     public Notices(Stores stores, Table table, Source source) {
-        this.board = stores.open(table, source).noticeBoard();
-        this.prefix = Board.NOTICE_PREFIX + table.catalogId() + "-" + table.id() + "-";
+        this(stores.open(table, source), table.catalogId(), table.id());
+    }
+
+    public Notices(Store store, CatalogId catalogId, long tableId) {
+        this.board = store.noticeBoard();
+        this.prefix = Board.NOTICE_PREFIX + catalogId + "-" + tableId + "-";
         this.names = Pattern.compile(Pattern.quote(prefix) + "(\\d{1,18})-.*");
     }
 
@@ -76,8 +81,17 @@ public final class Notices {
 
     /** The last relocation that took the source away from here since the table's last restore, unless it has come back. */
     public Optional<Notice> departure(Table table, List<Notice> all) {
+        return departureSince(table.restoredAt(), all);
+    }
+
+    /** Likewise, in any history. */
+    public Optional<Notice> departure() {
+        return departureSince(0, read());
+    }
+
+    private Optional<Notice> departureSince(long version, List<Notice> all) {
         return all.stream()
-                .filter(notice -> notice.name().contains(LEFT) && notice.version() >= table.restoredAt())
+                .filter(notice -> notice.name().contains(LEFT) && notice.version() >= version)
                 .reduce((older, newer) -> newer)
                 .filter(left -> arrivals().noneMatch(name -> versionOfArrival(name) > left.version()));
     }

@@ -152,6 +152,12 @@ final class Comparison {
                         .isPresent();
     }
 
+    /** See {@link DiscardedRows#areUnknown}. Ask it once the rows are being passed on. */
+    boolean mayHaveBeenDiscarded(RowCopy copy) {
+        DiscardedRows rows = discardedRows.get(copy.tableId());
+        return rows != null && rows.areUnknown();
+    }
+
     ExportColumns columns() {
         return columns;
     }
@@ -181,7 +187,9 @@ final class Comparison {
             misfits = unfit.build().minus(ownDead);
             if (readable.isPresent()) {
                 Table table = readable.get();
-                discardedRows.put(table.id(), new DiscardedRows(data.stores(), table, historiesOf(table.id())));
+                discardedRows.put(
+                        table.id(),
+                        new DiscardedRows(data.stores(), table, data.formerSources(), historiesOf(table.id())));
             }
             List<RowCopy> group = new ArrayList<>();
             copies.forEachSorted(copy -> {

@@ -1,24 +1,33 @@
 package io.fedcat.workers.recovery;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.report.RowCounts.FormerSource;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Sha256;
+import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.row.Origin;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The rows that a table had lost, and that discards have given up. Their copies outlive a discard, for good in a log that is not trimmed,
@@ -35,31 +44,77 @@ final class DiscardedRows {
      */
     record Note(long history, Map<String, String> logs, String origins) {}
 
+    /** Follows the prefix in the name of a blank note which says that a discard has left no notes, as those below format level 16 did. */
+    private static final String UNNOTED = "unnoted-";
+
     private final List<Board> boards;
     private final String prefix;
+    private final boolean areUnknown;
     private final long restoredAt;
     private final IssuedOrigins issued;
     private final Histories histories;
     private final Map<Note, DeadSet> earlier = new HashMap<>();
 
+    /** Their identities, by their names. One that was detached may be attached again. */
+    private final Map<String, String> logs = new TreeMap<>();
+
     /** By history. */
     private final Map<Long, DeadSet.Builder> added = new TreeMap<>();
 
-    DiscardedRows(Stores stores, Table table, Histories histories) throws IOException {
-        this.boards = table.sources().stream()
-                .filter(source ->
-                        source.kind() == SourceKind.LOG ? !source.isUnwritten() : !source.showsAttachedTable())
+    DiscardedRows(Stores stores, Table table, List<FormerSource> formers, Histories histories) throws IOException {
+        this.boards = withBoards(table)
                 .map(source -> stores.open(table, source).noticeBoard())
                 .toList();
-        this.prefix = Board.PLACES_PREFIX + "discarded-" + table.catalogId() + "-" + table.id() + "-";
+        this.prefix = prefixOf(table);
         this.restoredAt = table.restoredAt();
         this.issued = IssuedOrigins.by(table);
         this.histories = histories;
+        formers.forEach(
+                former -> Optional.ofNullable(former.identity()).ifPresent(log -> logs.put(former.name(), log)));
+        logs.putAll(issued.logs());
         for (Board board : boards) {
             for (Note note : notesOn(board)) {
                 earlier.put(note, DeadSet.decode(Base64.getDecoder().decode(note.origins())));
             }
         }
+        this.areUnknown = earlier.isEmpty()
+                && boards.stream()
+                        .flatMap(board -> board.read().keySet().stream())
+                        .anyMatch(name -> name.startsWith(prefix + UNNOTED));
+    }
+
+    private static String prefixOf(Table table) {
+        return Board.PLACES_PREFIX + "discarded-" + table.catalogId() + "-" + table.id() + "-";
+    }
+
+    private static Stream<Source> withBoards(Table table) {
+        return table.sources().stream()
+                .filter(source ->
+                        source.kind() == SourceKind.LOG ? !source.isUnwritten() : !source.showsAttachedTable());
+    }
+
+    /** For a table that was salvaged before. It must come before the next salvage, which hides whether that one was discarded. */
+    static void noteIfUnknown(Stores stores, Table table) {
+        List<Board> boards = new ArrayList<>();
+        for (Source source : withBoards(table).toList()) {
+            try {
+                Store store = stores.open(table, source);
+                if (store.isSalvaged()
+                        || store.noticeBoard().read().keySet().stream()
+                                .anyMatch(name -> name.startsWith(prefixOf(table)))) {
+                    return;
+                }
+                boards.add(store.noticeBoard());
+            } catch (StoreException whyItIsSalvaged) {
+                // The other stores have the same notes.
+            }
+        }
+        boards.forEach(board -> board.post(prefixOf(table) + UNNOTED + UUID.randomUUID(), "{}".getBytes(UTF_8)));
+    }
+
+    /** Whether a discard has given up rows without saying which. Only their values can then show that they were ingested again. */
+    boolean areUnknown() {
+        return areUnknown;
     }
 
     /** Whether an earlier discard has given up this copy's row. */
@@ -92,7 +147,7 @@ final class DiscardedRows {
         added.forEach((history, origins) -> {
             byte[] json = Json.write(new Note(
                     history,
-                    issued.logs(),
+                    logs,
                     Base64.getEncoder().encodeToString(origins.build().encode())));
             String name = prefix + UUID.randomUUID() + checksumOf(json);
             for (int from = 0; from < json.length; from += BYTES_OF_A_PART) {

@@ -80,9 +80,18 @@ final class Exporter {
                 // An edit kills the row that it updates too, which only the key can show.
                 boolean mayBeReplaced =
                         verdict == Verdict.DELETED && copy.kind() == RowCopy.Kind.SHOWN && !keys.isEmpty();
+                boolean isKnownByItsValues = keys.isEmpty()
+                        && copy.kind() == RowCopy.Kind.KEPT
+                        && sources.contains(copy.origin().source())
+                        && comparison.mayHaveBeenDiscarded(copy);
                 if (verdict != Verdict.MISSING && !mayBeReplaced) {
                     (verdict == Verdict.DELETED ? deleted : other).add(copy);
+                    if (isKnownByItsValues && comparison.hasDied(copy) != Histories.Answer.NO) {
+                        // It may be a discarded row that was ingested, and then deleted or updated.
+                        lacking.add(copy.in(keyOf(copy.values(), all)).as(RowCopy.Kind.SHOWN));
+                    }
                 } else if (keys.isEmpty()
+                        && !isKnownByItsValues
                         && (compared.isEmpty() || !copy.isOfAnEdit() || comparison.isUnproved(copy))) {
                     boolean isKnown = copy.isOfAnEdit()
                             ? !comparison.isUnproved(copy)

@@ -34,21 +34,25 @@ import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What restores and salvages have kept in the stores of a table, and in those of its departed sources. */
 final class KeptData implements AutoCloseable {
@@ -61,6 +65,9 @@ final class KeptData implements AutoCloseable {
     private final List<Place> places = new ArrayList<>();
     private final long restoredAt;
     private final Set<Long> lostNamesakes = new HashSet<>();
+
+    /** The former locations of their file stores that may be another catalog's. */
+    private final Set<Source> doubtful = new LinkedHashSet<>();
 
     /** By the ids of their schemas. */
     private final NavigableMap<Long, NamePlates.Plate> plates = new TreeMap<>();
@@ -176,27 +183,34 @@ final class KeptData implements AutoCloseable {
                         retention.stores().stream().map(Retention.Store::tableId),
                         retention.departed().stream().map(Retention.Departed::tableId))
                 .collect(Collectors.toSet());
-        plates.putAll(withoutPlates.before(present, restoredAt, stores));
+        List<RestoreList.Restore> restores = restores();
+        // Otherwise it was dropped, and only its departure is forgotten.
+        LongPredicate wasLost = id -> id < restoredAt
+                && !known.contains(id)
+                && (id > present.id()
+                        || restores.stream()
+                                .anyMatch(restore -> id < restore.version() && restore.version() < present.id()));
         plates.putAll(stores.namePlatesAround(present));
+        plates.putAll(withoutPlates.before(
+                present,
+                wasLost.or(id -> id < restoredAt && id != present.id() && known.contains(id))
+                        .and(id -> plates.values().stream().noneMatch(plate -> plate.tableId() == id)),
+                stores));
         for (long lost : plates.values().stream()
                 .map(NamePlates.Plate::tableId)
                 .distinct()
                 .toList()) {
-            // Otherwise it was dropped, and only its departure is forgotten.
-            boolean wasLost = lost < restoredAt
-                    && (lost > present.id()
-                            || restores().stream()
-                                    .anyMatch(restore -> lost < restore.version() && restore.version() < present.id()));
             for (Source source : present.sources()) {
-                if (wasLost
-                        && !known.contains(lost)
-                        && source.kind() != SourceKind.LOG
-                        && !source.showsAttachedTable()) {
+                if (wasLost.test(lost) && source.kind() != SourceKind.LOG && !source.showsAttachedTable()) {
                     if (addLost(lost, source, toDiscard) instanceof FileStore files) {
-                        files.inventory().formerLocations().stream()
+                        List<Source> formers = files.inventory().formerLocations().stream()
                                 .map(source::at)
-                                .filter(former -> wasUsedSinceTheRestore(departureOf(lost, former)))
-                                .forEach(former -> addLost(lost, former, toDiscard));
+                                .toList();
+                        List<Source> own = new LostLocations(
+                                        stores, retention.catalogId(), name(), restoredAt, at -> departureOf(lost, at))
+                                .ownAmong(formers, source);
+                        own.forEach(former -> addLost(lost, former, toDiscard));
+                        formers.stream().filter(former -> !own.contains(former)).forEach(doubtful::add);
                     }
                     lostNamesakes.add(lost);
                 }
@@ -217,17 +231,6 @@ final class KeptData implements AutoCloseable {
     private Retention.Departed departureOf(long tableId, Source source) {
         return new Retention.Departed(
                 retention.version() + 1, restoredAt, tableId, source.name(), source.kind(), source.location());
-    }
-
-    /** Otherwise this catalog may be a trial on a copy of the store, whose manifests name the files of the original. */
-    private boolean wasUsedSinceTheRestore(Retention.Departed former) {
-        try {
-            return stores.namePlates(Tenancy.of(retention.catalogId(), name(), former)).all().values().stream()
-                    .anyMatch(plate -> plate.tableId() > restoredAt);
-        } catch (StoreException outOfReach) {
-            // The store whose manifests lead there reports it as unreadable.
-            return false;
-        }
     }
 
     /** The names of the sources whose locations have rows of a table of this name that a restore has lost. */
@@ -310,18 +313,27 @@ final class KeptData implements AutoCloseable {
     /** The catalog forgets where a dropped table's logs were, but its keep mark still stops the tables that share one. */
     private void addLogsOfOtherTables(FedcatClient catalog, TableName name) {
         Set<String> seen = new HashSet<>();
-        TableName after = null;
-        for (boolean more = true; more; ) {
-            TableList page = await(catalog.tables(null, after, Limits.PAGE_SIZE));
-            for (TableList.Entry other : page.tables()) {
-                Cuts.tableUnlessDropped(catalog, other.name()).stream()
-                        .flatMap(found -> found.sources().stream())
-                        .filter(source -> source.kind() == SourceKind.LOG && seen.add(source.location()))
-                        .forEach(log -> addIfItKeeps(name, log));
-                after = other.name();
-            }
-            more = page.more();
-        }
+        allTables()
+                .flatMap(other -> Cuts.tableUnlessDropped(catalog, other.name()).stream())
+                .flatMap(found -> found.sources().stream())
+                .filter(source -> source.kind() == SourceKind.LOG && seen.add(source.location()))
+                .forEach(log -> addIfItKeeps(name, log));
+    }
+
+    /** Those of the catalog. */
+    Stream<TableList.Entry> allTables() {
+        return Stream.iterate(
+                        Optional.of(tablesAfter(null)),
+                        Optional::isPresent,
+                        last -> last.filter(TableList::more)
+                                .map(page -> tablesAfter(page.tables()
+                                        .get(page.tables().size() - 1)
+                                        .name())))
+                .flatMap(page -> page.orElseThrow().tables().stream());
+    }
+
+    private TableList tablesAfter(@Nullable TableName name) {
+        return await(context.client().tables(null, name, Limits.PAGE_SIZE));
     }
 
     private void addIfItKeeps(TableName name, Source log) {
@@ -420,6 +432,12 @@ final class KeptData implements AutoCloseable {
                     "nothing was discarded, because a lost table of this name has bad records, which no export has. First run: fedcat bad-records %s --move-to FILE"
                             .formatted(name()));
         }
+        doubtful.forEach(former -> context.report(
+                Step.WITHHELD,
+                former.name(),
+                0,
+                "the lost table's files at %s stay, since they may be a living catalog's. If they are not, delete them yourself"
+                        .formatted(former.location())));
         first.run();
         table.ifPresent(this::endLostHolds);
         boolean isSalvaged = keeping.stream().anyMatch(place -> place.store().isSalvaged());

@@ -3,6 +3,7 @@ package io.fedcat.workers.recovery;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -122,7 +123,7 @@ final class KeptReader {
                 LaneRange shown = LaneRange.shownBy(source, lane);
                 rows.requireHeld(shown.onFrom(shown.to()));
             }
-            rows.readKept(source.lanes(), isSalvaged, into);
+            rows.readKept(source.lanes(), isSalvaged, naming(Map.of(), misleadingNamesIn(place), into));
         } else if (place.store() instanceof FileStore files) {
             files.readKept(source.files(), 0, into);
             histories.apply(present.id()).addKept(files, 0, into);
@@ -148,14 +149,14 @@ final class KeptReader {
     private void readDeparted(Place place, boolean isSalvaged, KeptRows into) {
         Retention.Departed gone = place.departed().orElseThrow();
         if (place.store() instanceof RowStore rows) {
-            rows.readKept(LaneBounds.NONE, isSalvaged, naming(data.columnsIn(place), into));
+            rows.readKept(LaneBounds.NONE, isSalvaged, naming(data.columnsIn(place), misleadingNamesIn(place), into));
         } else if (place.store() instanceof FileStore files) {
             // One that was attached again under its name has the same directory.
             FileBounds shown = presentSource(gone.tableId(), gone.source())
                     .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
                     .map(Source::files)
                     .orElse(new FileBounds(null, List.of()));
-            files.readKept(shown, gone.lastToken() + 1, naming(data.columnsIn(place), into));
+            files.readKept(shown, gone.lastToken() + 1, naming(data.columnsIn(place), List.of(), into));
             histories.apply(gone.tableId()).addKept(files, gone.lastToken() + 1, into);
         } else if (place.store() instanceof LogStore log && !isStillRead(gone)) {
             try {
@@ -223,8 +224,24 @@ final class KeptReader {
                 into);
     }
 
-    private static KeptRows naming(Map<String, String> columnsByField, KeptRows into) {
+    /** A row store knows only fields, such as c4. A column of that name may have another field. */
+    private List<String> misleadingNamesIn(Place rows) {
+        return table.stream()
+                .flatMap(present -> {
+                    int offset =
+                            present.find(rows.source()).map(Source::fieldOffset).orElse(0);
+                    return present.schema().columns().stream()
+                            .filter(column -> !column.name().equalsIgnoreCase(Source.rowField(column.id() + offset)))
+                            .map(Column::name);
+                })
+                .filter(name -> name.matches("[cC]\\d+_*"))
+                .toList();
+    }
+
+    /** @param taken names that no field may have unless its column is known */
+    private static KeptRows naming(Map<String, String> columnsByField, List<String> taken, KeptRows into) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.addAll(taken);
         names.addAll(columnsByField.values());
         return new KeptRows() {
             /** A field that the table no longer had is a dropped column's, whose name another may have taken. */

@@ -1,5 +1,6 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.workers.WorkerContext;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a table's stores have lost, and the order in which that is given up. Making one reads the stores, and changes nothing. */
 public final class Salvage {
+    private final WorkerContext context;
     private final TableSalvager whole;
     private final Losses losses;
     private final boolean replacesDeadFiles;
@@ -25,6 +27,7 @@ public final class Salvage {
     public record BrokenStore(String source, Salvager salvager, SortedMap<Integer, String> lanes) {}
 
     Salvage(WorkerContext context, @Nullable String source) {
+        this.context = context;
         this.whole = new TableSalvager(context, source);
         this.losses = whole.findLosses();
         this.replacesDeadFiles = whole.canReplaceDeadFiles(losses);
@@ -103,6 +106,11 @@ public final class Salvage {
      * @param keepLastWrite what becomes of the {@link #lastWritesInDoubt}
      */
     public Map<String, Long> run(boolean keepLastWrite) {
+        if (isNeeded()
+                && losses.table().schema().columns().stream().noneMatch(Column::key)
+                && whole.wasSalvagedBefore(losses.table())) {
+            DiscardedRows.noteIfUnknown(context.stores(), losses.table());
+        }
         if (replacesDeadFiles) {
             whole.replaceDeadFiles(losses);
         }

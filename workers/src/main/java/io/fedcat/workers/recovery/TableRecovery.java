@@ -75,6 +75,16 @@ public final class TableRecovery {
     /** @param lostIds of lost tables that had this one's name, though no store says so */
     public Export export(Path directory, Set<Long> lostIds) throws IOException {
         try (KeptData data = KeptData.toRead(context, new TablesWithoutPlates(lostIds))) {
+            if (!lostIds.isEmpty()) {
+                data.allTables()
+                        .filter(living -> lostIds.contains(living.id()))
+                        .findFirst()
+                        .ifPresent(living -> {
+                            throw new RecoveryRefusedException(
+                                    "expected ids from before a restore, of tables that it has lost; found that %s has the id %s"
+                                            .formatted(living.name(), living.id()));
+                        });
+            }
             if (!data.lostNamesakes().containsAll(lostIds)) {
                 throw new RecoveryRefusedException(
                         "expected ids from before a restore, after which %s was created with a row or file store; found %s"

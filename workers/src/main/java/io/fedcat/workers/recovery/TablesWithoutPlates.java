@@ -1,13 +1,17 @@
 package io.fedcat.workers.recovery;
 
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.NamePlates.Plate;
 import io.fedcat.stores.Stores;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /**
  * Stands in for the {@link io.fedcat.stores.NamePlates} of lost tables that only releases below format level 14 have written.
@@ -18,30 +22,32 @@ record TablesWithoutPlates(Set<Long> named) {
     /** Only those whose stores have their name. */
     static final TablesWithoutPlates FOLDED = new TablesWithoutPlates(Set.of());
 
-    /** By numbers below the id of any schema, so that a real plate is newer. */
-    Map<Long, Plate> before(Table present, long restoredAt, Stores stores) {
+    /** By numbers below the id of any schema. */
+    Map<Long, Plate> before(Table present, LongPredicate wanted, Stores stores) {
+        Set<Long> ids = new TreeSet<>(named);
+        present.editStore()
+                .ifPresent(files -> ids.addAll(stores.files(present, files).foldedNamesakes(wanted)));
         Map<Long, Plate> plates = new TreeMap<>();
-        named.forEach(id -> plates.put(-id, plateOf(id, Map.of(), present)));
-        if (present.id() > restoredAt) {
-            present.editStore()
-                    .ifPresent(files -> stores.files(present, files)
-                            .foldedNamesakes(id -> id < restoredAt)
-                            .forEach((id, names) -> plates.put(-id, plateOf(id, names, present))));
-        }
+        ids.stream().filter(wanted::test).forEach(id -> plates.put(-id, plateOf(id, present, stores)));
         return plates;
     }
 
-    /** A data file names its columns itself. */
-    private static Plate plateOf(long tableId, Map<Integer, String> names, Table present) {
-        Map<String, String> byField = new TreeMap<>();
-        names.forEach((column, name) -> byField.put(Source.rowField(column), name));
+    /** Each data file has the names of its own time, which may since have gone to other columns. */
+    private static Plate plateOf(long tableId, Table present, Stores stores) {
         Map<String, Map<String, String>> columns = new TreeMap<>();
-        present.sources().stream()
-                .filter(source -> source.kind() == SourceKind.ROWS
-                        && present.editStore()
-                                .filter(files -> files.fieldOffset() == source.fieldOffset())
-                                .isPresent())
-                .forEach(source -> columns.put(source.name(), byField));
+        present.editStore().ifPresent(files -> {
+            Retention.Departed lost =
+                    new Retention.Departed(0, 0, tableId, files.name(), SourceKind.FILES, files.location());
+            Map<Integer, String> names =
+                    ((FileStore) stores.open(present.catalogId(), present.name(), lost)).lastColumnNames();
+            for (Source source : present.sources()) {
+                if (source.kind() != SourceKind.LOG && source.fieldOffset() == files.fieldOffset()) {
+                    Map<String, String> byField = columns.computeIfAbsent(source.name(), any -> new TreeMap<>());
+                    names.forEach((field, name) -> byField.put(
+                            source.kind() == SourceKind.ROWS ? Source.rowField(field) : field.toString(), name));
+                }
+            }
+        });
         return new Plate(tableId, columns, Map.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.salvage;
 
+import io.fedcat.engines.splits.SalvageNote;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
@@ -10,6 +11,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -32,6 +34,7 @@ import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a table back into service without the files and log records that are lost. It only gives up, and brings no row back. */
@@ -55,6 +58,22 @@ public final class TableSalvager {
         Losses losses = Losses.find(context, table, named);
         losses.requireWholeLogs(context);
         return losses;
+    }
+
+    /** Below format level 14 a salvage set no note of its own. */
+    public boolean wasSalvagedBefore(Table table) {
+        ProgressList notes = catalog.progress();
+        return notes.find(SalvageNote.ID).isPresent()
+                || table.sources().stream().anyMatch(source -> switch (source.kind()) {
+                    case LOG -> false;
+                    case ROWS ->
+                        IntStream.range(0, source.lanes().count())
+                                .anyMatch(lane -> notes.find(GivenUp.noteId(source.name(), lane))
+                                        .isPresent());
+                    case FILES ->
+                        !source.showsAttachedTable()
+                                && context.stores().files(table, source).stemsFromASalvage(source.files());
+                });
     }
 
     /**

@@ -230,9 +230,21 @@ public record NoticedChanges(FedcatClient catalog, Stores stores, String author,
         return logs;
     }
 
+    /** Whether this is the notice of a relocation of the source to its location. */
+    public static boolean leadsTo(Notices.Notice notice, Source source) {
+        String start = relocationOf(source.name());
+        return notice.text().startsWith(start)
+                && new Location(notice.text().substring(start.length()))
+                        .isSameStore(new Location(withoutOptions(source.location())));
+    }
+
+    private static String relocationOf(String source) {
+        return "relocate '%s' to ".formatted(source);
+    }
+
     private static String textOf(Change change) {
         if (change instanceof RelocateSource relocation) {
-            return "relocate '%s' to %s".formatted(relocation.source(), withoutOptions(relocation.location()));
+            return relocationOf(relocation.source()) + withoutOptions(relocation.location());
         }
         if (change instanceof AttachSource attach) {
             return "attach the log '%s', whose keys other columns may have had"

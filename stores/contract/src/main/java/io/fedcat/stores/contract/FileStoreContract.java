@@ -57,6 +57,19 @@ public abstract class FileStoreContract extends StoreContract {
     }
 
     @Test
+    void aTableIsFoundByItsNameOnceItIsFolded() {
+        Manifest manifest = write(1, rows(0, 3));
+        assertThat(files.foldedNamesakes(id -> true)).isEmpty();
+        Map<Integer, String> ofTheFile = files.lastColumnNames();
+
+        files.fold(2, events.all(), bounds(null, manifest));
+
+        assertThat(files.foldedNamesakes(id -> true)).hasSize(1);
+        assertThat(files.foldedNamesakes(id -> false)).isEmpty();
+        assertThat(files.lastColumnNames()).isNotEmpty().isEqualTo(ofTheFile);
+    }
+
+    @Test
     void whatACommitNamesCarriesItsToken() {
         Manifest manifest = write(7, rows(0, 3));
 

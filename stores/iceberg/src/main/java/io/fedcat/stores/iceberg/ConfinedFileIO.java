@@ -23,6 +23,14 @@ final class ConfinedFileIO implements SupportsPrefixOperations {
         this.allowedElsewhere = allowedElsewhere;
     }
 
+    /** On an object store, also the files that lie deeper. */
+    static Iterable<FileInfo> listAllBelow(SupportsPrefixOperations io, String prefix) {
+        if (io instanceof ConfinedFileIO confined) {
+            return listAllBelow(confined.io, confined.checked(prefix));
+        }
+        return (io instanceof ShallowFileIO shallow ? shallow.io() : io).listPrefix(prefix);
+    }
+
     /** For a file that an engine will open by itself. */
     static void requireReadable(SupportsPrefixOperations io, String path) {
         if (io instanceof ConfinedFileIO confined) {

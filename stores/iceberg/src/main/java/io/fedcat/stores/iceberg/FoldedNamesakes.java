@@ -1,21 +1,30 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.OwnFooter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -23,22 +32,72 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Finds the tables of one name at a location by the metadata that a folder has written. See {@link io.fedcat.stores.FileStore#foldedNamesakes}. */
 record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenancy) {
-    Map<Long, Map<Integer, String>> among(LongPredicate tableIds) {
-        Map<Long, Map<Integer, String>> found = new TreeMap<>();
-        metadataFiles(tableIds)
-                .forEach((id, paths) -> paths.stream()
-                        .sorted(Comparator.comparingLong(
-                                path -> -FileToken.of(Layout.nameOf(path)).orElse(0)))
-                        .flatMap(this::readIfAble)
-                        .findFirst()
+    Set<Long> among(LongPredicate tableIds) {
+        Map<Long, List<String>> files = metadataFiles(tableIds);
+        files.values()
+                .removeIf(paths -> newestOf(paths.stream())
                         .filter(newest -> tenancy.table()
                                 .toString()
                                 .equals(newest.properties().get(NextSnapshot.OWNER_PROPERTY)))
-                        .ifPresent(newest -> found.put(
-                                id,
-                                newest.schema().columns().stream()
-                                        .collect(Collectors.toMap(NestedField::fieldId, NestedField::name)))));
-        return found;
+                        .isEmpty());
+        return files.keySet();
+    }
+
+    /** See {@link io.fedcat.stores.FileStore#lastColumnNames}. */
+    Map<Integer, String> lastColumnNames() {
+        Optional<TableMetadata> folded =
+                newestOf(listed(layout.metadataDirectory(), ".metadata.json").map(FileInfo::location));
+        long foldedAt = folded.map(TableMetadata::lastUpdatedMillis).orElse(0L);
+        // A copy of an older file may have a new time.
+        Set<String> older = folded.filter(newest -> newest.currentSnapshot() != null)
+                .map(this::filesOf)
+                .orElse(Set.of());
+        return listed(layout.dataDirectory(), ".parquet")
+                .filter(file -> file.createdAtMillis() >= foldedAt && !older.contains(Layout.nameOf(file.location())))
+                .sorted(Comparator.comparingLong(file -> -file.createdAtMillis()))
+                .flatMap(file -> namesIn(file.location()).stream())
+                .findFirst()
+                .or(() -> folded.map(newest -> namesIn(newest.schema())))
+                .orElse(Map.of());
+    }
+
+    private Set<String> filesOf(TableMetadata folded) {
+        try {
+            Snapshot pointer = new Snapshot(folded.currentSnapshot().snapshotId(), folded.metadataFileLocation(), 0);
+            return new Remains(io, layout)
+                    .of(new FileBounds(pointer, List.of())).files().stream()
+                            .map(file -> Layout.nameOf(file.path()))
+                            .collect(Collectors.toSet());
+        } catch (StoreException damaged) {
+            return Set.of();
+        }
+    }
+
+    private Stream<FileInfo> listed(String directory, String ending) {
+        return StreamSupport.stream(io.listPrefix(directory).spliterator(), false)
+                .filter(file -> file.location().endsWith(ending));
+    }
+
+    private static Map<Integer, String> namesIn(Schema schema) {
+        return schema.columns().stream()
+                .filter(field -> !ParquetFiles.PROVENANCE.contains(field.name()))
+                .collect(Collectors.toMap(NestedField::fieldId, NestedField::name));
+    }
+
+    private Optional<Map<Integer, String>> namesIn(String dataFile) {
+        try {
+            return Optional.of(OwnFooter.of(io.newInputFile(dataFile)).columns().stream()
+                    .collect(Collectors.toMap(FileField::id, field -> FileField.columnNamed(field.name()))));
+        } catch (StoreException halfWritten) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<TableMetadata> newestOf(Stream<String> paths) {
+        return paths.sorted(Comparator.comparingLong(
+                        path -> -FileToken.of(Layout.nameOf(path)).orElse(0)))
+                .flatMap(this::readIfAble)
+                .findFirst();
     }
 
     private Map<Long, List<String>> metadataFiles(LongPredicate tableIds) {
@@ -55,7 +114,7 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
                             .toList()
                     : List.of(homes);
             for (String prefix : prefixes) {
-                for (FileInfo file : io.listPrefix(prefix)) {
+                for (FileInfo file : ConfinedFileIO.listAllBelow(io, prefix)) {
                     Matcher name = home.matcher(file.location());
                     if (name.lookingAt() && file.location().endsWith(".metadata.json")) {
                         files.computeIfAbsent(Long.parseLong(name.group(1)), any -> new ArrayList<>())

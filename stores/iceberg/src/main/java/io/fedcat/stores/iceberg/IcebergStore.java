@@ -435,7 +435,12 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Map<Long, Map<Integer, String>> foldedNamesakes(LongPredicate tableIds) {
+    public Map<Integer, String> lastColumnNames() {
+        return attempt("list", () -> new FoldedNamesakes(io, layout, tenancy).lastColumnNames());
+    }
+
+    @Override
+    public Set<Long> foldedNamesakes(LongPredicate tableIds) {
         return new FoldedNamesakes(io, layout, tenancy).among(tableIds);
     }
 
@@ -505,6 +510,13 @@ final class IcebergStore implements FileStore {
             return readBack.snapshot(
                     next(token, columns, null).asSalvage().adding(files, manifests.schemas()), List.of(), rows);
         });
+    }
+
+    @Override
+    public boolean stemsFromASalvage(FileBounds bounds) {
+        Snapshot snapshot = bounds.snapshot();
+        return snapshot != null
+                && !NextSnapshot.lastSalvageIn(snapshot.metadata()).isEmpty();
     }
 
     @Override

@@ -84,7 +84,8 @@ record KeptFiles(SupportsPrefixOperations io, Layout layout) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 List<KeptRows.Value> values = new ArrayList<>(columns.size());
                 for (FileField field : columns) {
-                    values.add(new KeptRows.Value(Integer.toString(field.id()), field.name(), row.get(values.size())));
+                    values.add(new KeptRows.Value(
+                            Integer.toString(field.id()), FileField.columnNamed(field.name()), row.get(values.size())));
                 }
                 into.add(new KeptRows.Kept(file.location(), row.origin(), token, restoredAt, false, values));
             }

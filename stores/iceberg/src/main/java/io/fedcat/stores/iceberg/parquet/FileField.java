@@ -46,7 +46,7 @@ public record FileField(int id, String name, ColumnType type) {
     }
 
     /** Undoes {@link #nameInFiles}. */
-    static String columnNamed(String nameInFiles) {
+    public static String columnNamed(String nameInFiles) {
         return nameInFiles.endsWith(TIME_SUFFIX)
                 ? nameInFiles.substring(0, nameInFiles.length() - TIME_SUFFIX.length())
                 : nameInFiles;
