@@ -22,6 +22,8 @@ PostgreSQL publishes the deletes of a table with a deferrable key only under a f
 | the later row's values, and the key seems deferrable | the earlier row; the later if that was a statement's, or [no store has it any more](../bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | yes |
 | the later row's values otherwise | nothing | yes, unless the earlier row may be a statement's own |
 
+With more than two rows, the earlier is any that is still displaced. An update that names one of those makes it the later.
+
 A key seems deferrable if the insert or the delete is half of a change of key, or if the source has had two rows of a key before.
 
 ## What no rule can decide

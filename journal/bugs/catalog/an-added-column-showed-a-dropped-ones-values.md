@@ -18,6 +18,7 @@ The command names the new key. A log that is attached later must be given a mapp
 
 **Limits.** Of a key that left below level 15, only a catalog with a backup has a trace. That is keyed/40.
 Once the history has passed, a table that lost `size` has the same state as one that lost `weight`. Its producers still send `size` in the first case, and send it ahead of a new column in the second, as they may. So no rule of the catalog is right for both.
-Old Parquet files may still have the column's name, though not its key. Reading them at each `add-column` was not built.
+Old Parquet files may still have the column's name, though not its key. Reading them at each `add-column` was not built, and a table may have none.
+Below level 15, `add-column` warns if the table has dropped any column, and names the step. Above it that would warn of every add after any drop.
 
 Debezium cannot send another key, so there a column keeps its name, and [has its own fix](../workers/debeziums-old-values-showed-in-a-column-added-again.md).

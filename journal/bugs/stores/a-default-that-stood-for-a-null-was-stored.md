@@ -15,3 +15,6 @@ A snapshot's row remains open, and no reader can mend it. We ran Debezium 3.7.1 
 **Test.** `DebeziumRecordsIT.aDefaultThatMayStandForANullStopsItsLane`, `AvroRecordsTest.aDefaultThatMayStandForANullDoesNotFit`.
 
 **Cost.** A table whose connector lacks the setting stops at the first such change, also if its source has no null.
+
+**The health** names the setting at the first streamed change that shows it, if its schema gives one of the table's columns a default. No lane stops for that. It lasts until a change shows the right setting, or the pool restarts and waits for the next change.
+The test is `DebeziumRecordsIT.theHealthNamesAConverterThatHidesNullsBeforeAChangeHoldsADefault`, and both settings were run on the real connector.

@@ -19,3 +19,8 @@ The test is `UpgradedKeyedTableIT.aTableThatIsMadePlainAtLevel14NotesDeletesInFi
 
 **What is open.** keyed/80 remains at level 13. The release of that level reads every file of graves as the table's own, in a format without lanes, and must still work after a rollback.
 A table that an earlier release made plain has noted nothing, and a trimmed delete has left no trace but a row with nulls, which a producer could have sent.
+
+We tried to find a file that 30b91500 passes over. It reads each one that is listed without origins into a map of the table's own width, and refuses a width of 0. So a table without an order can have none.
+A trimmed tombstone leaves nothing at all: the cut and the stores equal those of a log that had a transaction's marker there. Hence no later release can apply it.
+
+Refusing to key such a table would refuse every plain table whose log was ever trimmed. So `table upsert` warns whenever the log has lost records and no deletes were noted. The test is `KeyingAgainIT.keyingSaysThatItMayHaveMissedDeletes`.

@@ -1,6 +1,6 @@
 # A passing row replaced a deferred key's own
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/41.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/41.
 
 Found by reading [the decision](../../decisions/a-delete-names-its-row.md), which admitted it.
 
@@ -14,4 +14,10 @@ Found by reading [the decision](../../decisions/a-delete-names-its-row.md), whic
 
 **Cost.** Two marks for each insert over a row whose delete is not in the same round.
 
-**What is open.** A rewrite of its file between the two publishes leaves the dead row out. The key then keeps the passing row, and a bad record says so.
+**A rewrite between the two publishes** left the dead row out. Now the publisher marks such a row as held, until its lane has a later transaction, and a folder passes over its file. See `HeldRows`.
+The tests are `DeferredKeysIT`'s two. A folder of a table in the order of `source.lsn` reads its graves in each round that would drop dead rows.
+
+## After a purge
+
+A purge promises that no store holds a row that was dead when it began. If it falls between the two steps, the row is dead, and no later record has its values. So nothing can give it back.
+The key then keeps the passing row, and a bad record says so. The same holds for a rewrite by an earlier release.

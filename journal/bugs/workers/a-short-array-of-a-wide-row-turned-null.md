@@ -13,3 +13,6 @@ Found as a lead of [an independent test](../../runs/the-fixes-to-keyed-tables-at
 **Test.** `DebeziumRecordsIT.aNullForAShortArrayIsNotBelievedIfTheSourcesRowIsWide`.
 
 **Cost.** Without that identity, an update that empties an array is read again, and in a wide row it is a bad record.
+
+**A change of key that two rounds share** was still judged by the table's columns. Now its delete marks the array's length, and its insert the least length that its row could store apart.
+The test is `DebeziumRecordsIT.aChangeOfKeyThatTwoRoundsShareLosesNoShortArrayOfAWideRowUnseen`.

@@ -1,6 +1,6 @@
 # A truncation left a completed row of its own order
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/71.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/71.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -8,6 +8,11 @@ Found by an independent test of the fixes to keyed tables.
 
 **Cause.** The completed row belongs to an edit. `Truncations.compareTies` reads places only for rows of the log, and `precedes` takes those of edits only if the log has one lane.
 
-**Fix.** None yet.
+**Fix.** For a row of an edit that has the truncation's order, it goes back through the log until it meets that key's last record of this order, and compares their places.
+If the log no longer has it, the row stays, and the truncation is also listed as a bad record.
 
-**Test.** `harness/known-issues/run keyed/71`, which is expected to fail.
+A mark for each completed row was rejected, since those would push rarer marks out.
+
+**Test.** `DebeziumRecordsIT.aTruncationTakesTheCompletedRowsThatCameBeforeItInItsOwnOrder`.
+
+**Cost.** Such a truncation reads the log back to its transaction's beginning, or all that it holds if a statement gave a row that very order.

@@ -17,6 +17,11 @@ Two other ways were rejected. Hiding changes by `source.ts_ms` would null true v
 
 **Cost.** The command opens the table's stores. Beside a stopped lane it waits for 15 s, and warns.
 
-**What is open.** After that warning, or a drop through the API, the old values still show: keyed/42. That needs a mark beyond the published end, and so a format level.
+**After that warning, or a drop through the API,** `schema add-column` looks for the drop in the history. If an unpublished record's timestamp lies before it, the command first publishes the log, and refuses if that stands still.
+A wrong clock can only make it publish sooner, as a pool would. Publishing before every add was rejected: it nulls the values of a column that the source got while the pool was stopped.
+The test is `UpsertCommandIT.norDoesItAfterADropThroughTheApi`.
+
+**What is open.** keyed/42 remains for an add through the API, after the history has passed, or without access to the log.
+A format level would not help. The catalog cannot see a log, so a record that was appended just before the drop and one just after the add leave it in the same state, and leave the log with the same bytes. Only two clocks tell them apart.
 
 **What no design can mend.** A change may first reach the log after the column was added again. Its bytes and its position are then those of a later change of a source that kept its column.

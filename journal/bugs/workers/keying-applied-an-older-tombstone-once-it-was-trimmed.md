@@ -1,6 +1,6 @@
 # Keying applied an older tombstone once it was trimmed
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/73.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/73.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -8,6 +8,13 @@ Found by an independent test of the fixes to keyed tables.
 
 **Cause.** A `NotedDelete` keeps no order. Without the record, `UnappliedDeletes` lets a tombstone go by its arrival.
 
-**Fix.** None yet.
+**Fix.** The plain table's publisher notes what a tombstone has in each column that could be an order and is mapped to a header, the timestamp or the record's key. It need not know the later order.
+Those are marks under derived keys, which an earlier release takes for deletes of keys without rows. So no format level is needed.
 
-**Test.** `harness/known-issues/run keyed/73`, which is expected to fail.
+If an earlier release noted the tombstone, its order is lost. It goes by its arrival, and the row that it takes is kept as a bad record. The command says so.
+
+A noted delete of a key without rows also left no grave. Now it does.
+
+**Test.** `ChangeStreamsLongIT.aTrimmedTombstoneKeepsItsOrderForWhenItsTableIsKeyedAgain`. Both directions between this release and e5eb667c were run by hand.
+
+**Cost.** While such a table is plain, a range with tombstones is read once more for each such column.

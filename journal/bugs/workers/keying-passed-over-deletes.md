@@ -1,6 +1,6 @@
 # Keying a table passed over deletes that its log had
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: catalog/04, keyed/44.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: catalog/04, keyed/44.
 
 Found by an independent test of the catalog's latest fixes.
 
@@ -15,5 +15,12 @@ A dead delete counts if a statement's row has its order, beside another row of i
 
 **Cost.** With a key in several lanes, the log is read once more.
 
-**What is open.** Without an order, or once the delete is trimmed, an updated delete looks like a `DELETE` and an `INSERT`, so a row stays: keyed/44.
-So does a row that arrived after the `--off` in another partition than its tombstone, once either is trimmed.
+**Without an order, or once the delete was trimmed,** the evidence was missing: keyed/44. It is now noted while it exists.
+
+- A statement that writes a key with a noted delete notes which row it updates, or that it inserts one. An updated row counts as having arrived with its original.
+  That also showed a loss: an `INSERT` after a delete of a higher order was dropped. It now stays.
+- In a log of several lanes, a round with deletes notes where each lane ended before it, and which of its records were sent before their key's delete.
+
+The tests are in `KeyingAgainIT`. Such a statement reads the table's notes under the edit claim. Such a round is decoded twice, and writes a mark for each lane.
+
+An earlier release notes neither, and only the last million marks are kept. That is part of [keyed/80](a-delete-became-a-row-when-a-table-was-keyed-again.md). The row then stays, and for another lane's delete the command names its key.

@@ -330,6 +330,38 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
     }
 
     @Test
+    void aTrimmedTombstoneKeepsItsOrderForWhenItsTableIsKeyedAgain() throws Exception {
+        createKeyed("headed", 1, "{name: id, type: long, key: true}, {name: v, type: long}", "{v: record_header(v)}");
+        run("table upsert shop.headed --order-by v").text();
+        try (Producer<String, String> producer = producer();
+                Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
+            Stream.of("1", "2").forEach(id -> send(producer, withVersion(id, rowWithId(id), "3")));
+            producer.flush();
+            assertThat(publishedRows("headed")).hasSize(2);
+            run("table upsert shop.headed --off").text();
+            send(producer, withVersion("1", null, "2"));
+            Stream.of("2", "3").forEach(id -> send(producer, withVersion(id, null, "4")));
+            producer.flush();
+            run("publisher --once shop.headed").text();
+            run("mover shop.headed --from log --to files --leave 0s --every 0s --once")
+                    .text();
+            admin.deleteRecords(Map.of(new TopicPartition("headed", 0), RecordsToDelete.beforeOffset(5)))
+                    .all()
+                    .get();
+            run("table upsert shop.headed --drop-duplicates --order-by v").text();
+            Stream.of("2", "3").forEach(id -> send(producer, withVersion(id, rowWithId(id), "3")));
+        }
+        assertThat(publishedRows("headed")).singleElement().asString().startsWith("1");
+        assertThat(table("shop.headed").edits().setAside()).isZero();
+    }
+
+    private static ProducerRecord<String, String> withVersion(String key, @Nullable String value, String version) {
+        ProducerRecord<String, String> record = new ProducerRecord<>("headed", 0, key, value);
+        record.headers().add("v", version.getBytes(StandardCharsets.UTF_8));
+        return record;
+    }
+
+    @Test
     void theDeletesOfATableThatWasPlainMeanwhileOutlastTheirRecords() throws Exception {
         createKeyed("paused", 1, "{name: id, type: long, key: true}", "{}");
         try (Producer<String, String> producer = producer();

@@ -3,6 +3,9 @@ package io.fedcat.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -10,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code table upsert} on a table that has rows and deletes. */
 class UpsertCommandIT extends LoadedTables {
@@ -97,6 +102,24 @@ class UpsertCommandIT extends LoadedTables {
         run("schema add-column " + table + " status string").text();
         run("publisher --once", table).text();
         assertThat(sql("SELECT coalesce(status, 'none') FROM @ ORDER BY id")).containsExactly("none", "new");
+    }
+
+    /** A local log has no timestamps, but reads a key that is named as the field is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItAfterADropThroughTheApi(boolean wasSentLater) throws IOException {
+        create(COLUMNS, "").text();
+        run("table upsert --debezium --order-by version", table).text();
+        Table before = client.cut(TableName.parse(table)).join().table();
+        client.submit(Commit.of(
+                        "ana", new Alter(before.name(), before.schema().id(), List.of(new SchemaEdit.Drop("status")))))
+                .join()
+                .orThrow();
+        append("{'record_timestamp()':%s,'op':'c','after':{'id':1,'version':1,'status':'sent'}}"
+                .formatted(wasSentLater ? Long.MAX_VALUE : 1));
+        run("schema add-column " + table + " status string").text();
+        run("publisher --once", table).text();
+        assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly(wasSentLater ? "sent" : "none");
     }
 
     private void produce(String... records) {

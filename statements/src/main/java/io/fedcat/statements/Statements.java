@@ -306,13 +306,14 @@ public final class Statements {
                                         + " can change. Nothing was changed. To pass over such rows, add to the condition: AND \"%s\" IS NOT NULL")
                                 .formatted(statement.table(), OriginColumns.SOURCE.name()));
             }
-            boolean isNew = changes.kill(new Origin(source, lane, position));
+            Origin old = new Origin(source, lane, position);
+            boolean isNew = changes.kill(old);
             if (statement.kind() == Kind.UPDATE) {
                 if (!isNew) {
                     throw new QueryException(
                             "expected each row to match once; found one that the other tables match several times. Nothing was changed");
                 }
-                changes.add(values.read(row.subList(OriginColumns.ALL.size(), row.size())));
+                changes.addInPlaceOf(old, values.read(row.subList(OriginColumns.ALL.size(), row.size())));
             }
         }
         return changes.build();

@@ -6,7 +6,8 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -289,22 +290,16 @@ class DebeziumRecordsIT extends KeyedTables {
         assertThat(rows()).containsExactly("3:a");
     }
 
-    /** A local log has no headers, but reads a key that is named as the field is. */
     @Test
     void aChangeOfKeyThatTwoRoundsShareLosesNoLongArrayUnseen() {
         setAsideBadRecords();
         String marks = "'status':" + Collections.nCopies(600, 0.5);
-        BinaryOperator<String> half = (header, change) ->
-                "{\"record_header(__debezium.%s)\":\"AA==\",%s".formatted(header, change.substring(1));
         send(change("c", 1, "'id':1," + marks), change("c", 2, "'id':2," + marks), change("c", 3, "'id':3," + marks));
-        send(
-                true,
-                half.apply("newkey", change("d", 10, "'id':1," + marks)),
-                half.apply("oldkey", change("c", 10, "'id':4")));
+        send(true, half("newkey", change("d", 10, "'id':1," + marks)), half("oldkey", change("c", 10, "'id':4")));
         assertThat(table().edits().setAside()).isZero();
 
-        send(true, half.apply("newkey", change("d", 20, "'id':2")), half.apply("oldkey", change("c", 20, "'id':5")));
-        send(true, half.apply("oldkey", change("c", 30, "'id':6")), half.apply("newkey", change("d", 30, "'id':3")));
+        send(true, half("newkey", change("d", 20, "'id':2")), half("oldkey", change("c", 20, "'id':5")));
+        send(true, half("oldkey", change("c", 30, "'id':6")), half("newkey", change("d", 30, "'id':3")));
         assertThat(table().edits().setAside()).isEqualTo(2);
         assertThat(query("SELECT id FROM @ ORDER BY id")).containsExactly("3", "4", "6");
     }
@@ -402,6 +397,82 @@ class DebeziumRecordsIT extends KeyedTables {
         assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new");
     }
 
+    /** The envelope's time is new in a replay. In the other orders a transaction's changes tie, and a later change may too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"source.lsn", "source.ts_ms", "after.version"})
+    void norDoesItInAnotherOrderOrBesideTheEnvelopesTime(String order) {
+        alter(new SchemaEdit.Remap("seq", "log", order));
+        add("sent", "long");
+        alter(new SchemaEdit.Remap("sent", "log", "ts_ms"));
+        AtomicInteger clock = new AtomicInteger();
+        BiFunction<Integer, String, String> changed = (lsn, fields) -> change("u", lsn, "'version':1," + fields)
+                .replace("\"lsn\"", "\"ts_ms\":%s,\"lsn\"".formatted(lsn / 10))
+                .replace("\"op\"", "\"ts_ms\":%s,\"op\"".formatted(clock.incrementAndGet()));
+        Runnable beforeTheDrop = () -> send(
+                true, changed.apply(10, "'id':1,'status':'dropped'"), changed.apply(11, "'id':1,'status':" + LEFT_OUT));
+        beforeTheDrop.run();
+        alter(new SchemaEdit.Drop("status"));
+        add("status", "string");
+        for (int replay = 0; replay < 2; replay++) {
+            beforeTheDrop.run();
+            moveAndFold();
+            publisher.close();
+            send(true, changed.apply(20, "'id':2"), changed.apply(21, "'id':2,'status':'new'"));
+            assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new");
+        }
+        send(changed.apply(30, "'id':1,'status':'filled'"));
+        assertThat(rows()).containsExactly("1:filled", "2:new");
+        assertVerified();
+    }
+
+    @Test
+    void aTruncationTakesTheCompletedRowsThatCameBeforeItInItsOwnOrder() {
+        UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");
+        send(
+                tied.apply(change("c", 21, "'id':1,'status':'long'")),
+                tied.apply(change("u", 22, "'id':1,'status':" + LEFT_OUT)));
+        append(
+                1,
+                Stream.of(change("c", 26, "'id':2,'status':'new'"), change("u", 27, "'id':2,'status':" + LEFT_OUT))
+                        .map(tied)
+                        .toList());
+        send(IntStream.range(100, 1600)
+                .mapToObj(id -> tied.apply(change("c", 23, "'id':" + id)))
+                .toArray(String[]::new));
+        send(tied.apply(change("t", 25, "")));
+        assertThat(rows()).containsExactly("2:new");
+        assertThat(table().edits().setAside()).isZero();
+    }
+
+    @Test
+    void aChangeOfKeyThatTwoRoundsShareLosesNoShortArrayOfAWideRowUnseen() {
+        setAsideBadRecords();
+        String wide = IntStream.range(0, 300).mapToObj(",'c%s':1"::formatted).collect(Collectors.joining());
+        send(IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> change("c", id, "'status':[1.5,2.5,3.5],'id':" + id))
+                .toArray(String[]::new));
+        send(true, half("newkey", change("d", 10, "'id':1")), half("oldkey", change("c", 10, "'id':4")));
+        assertThat(table().edits().setAside()).isZero();
+
+        send(true, half("newkey", change("d", 20, "'id':2")), half("oldkey", change("c", 20, "'id':5" + wide)));
+        send(true, half("oldkey", change("c", 30, "'id':6" + wide)), half("newkey", change("d", 30, "'id':3")));
+        assertThat(table().edits().setAside()).isEqualTo(2);
+        assertThat(query("SELECT id FROM @ ORDER BY id")).containsExactly("3", "4", "6");
+    }
+
+    @Test
+    void theHealthNamesAConverterThatHidesNullsBeforeAChangeHoldsADefault() {
+        String optional = "'type':'string','optional':true,'default':'new'";
+        String replacingNulls = envelope("c", 1, 10, "paid").replace("\"lsn\"", "\"snapshot\":\"false\",\"lsn\"");
+        send(withSchema("'type':'string','optional':true", replacingNulls));
+        assertThat(publisher.obstacle()).isEmpty();
+        send(withSchema(optional, replacingNulls));
+        assertThat(publisher.obstacle().orElseThrow()).contains("a snapshot's rows", "replace.null.with.default=false");
+        send(withSchema(optional, envelope("c", 2, 20, "new")));
+        assertThat(publisher.obstacle()).isEmpty();
+        assertThat(rows()).containsExactly("1:paid", "2:new");
+    }
+
     @Test
     void aSnapshotsRowThatEqualsAStatementsIsNoBadRecord() {
         send(envelope("c", 1, 10, "a"), envelope("c", 2, 11, "a"));
@@ -479,6 +550,11 @@ class DebeziumRecordsIT extends KeyedTables {
         } else {
             send(records);
         }
+    }
+
+    /** Of a change of key. A local log has no headers, but reads a key that is named as the field is. */
+    private static String half(String header, String change) {
+        return "{\"record_header(__debezium.%s)\":\"AA==\",%s".formatted(header, change.substring(1));
     }
 
     private static String withBefore(String fields, String change) {

@@ -104,12 +104,6 @@ class KeyHistoriesIT extends KeyedTables {
                     .flatMap(this::take);
         }
 
-        boolean doubts(Step step) {
-            return step == Step.PUT_WITHOUT_ORDER
-                    ? remembered >= 0
-                    : (step.name().startsWith("PUT") && step.order == remembered && !isNewAtThatOrder);
-        }
-
         private void takePut(int at, String value) {
             boolean passesItsRow = status == null || at > order || (at == order && !isOfAStatement);
             if (passesItsRow
@@ -201,7 +195,7 @@ class KeyHistoriesIT extends KeyedTables {
         assertVerified();
     }
 
-    /** Left out are statements on the plain table, and its records that a keyed one would set aside, which are a known issue. */
+    /** Left out are statements on the plain table. */
     @Test
     void aTableThatWasPlainForSomeRecordsEndsAsIfItHadStayedKeyed() {
         create(ORDERED);
@@ -209,10 +203,9 @@ class KeyHistoriesIT extends KeyedTables {
                 .mapToObj(History::new)
                 .filter(history ->
                         history.steps.stream().noneMatch(step -> step.name().startsWith("SQL")))
-                .collect(Collectors.toCollection(ArrayList::new));
+                .toList();
         for (int number = 0; number < LENGTH; number++) {
             int now = number;
-            histories.removeIf(history -> history.doubts(history.steps.get(now)));
             send(histories.stream().flatMap(history -> history.take(now)).toArray(String[]::new));
             if (number == 0) {
                 Rekeying.turnOff(context(), false);
@@ -220,7 +213,7 @@ class KeyHistoriesIT extends KeyedTables {
         }
         moveAndFold();
         Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
-        assertThat(histories).hasSizeGreaterThan(500);
+        assertThat(histories).hasSize(1296);
         assertAsPromised(histories);
         assertVerified();
     }

@@ -99,6 +99,16 @@ class UpgradedKeyedTableIT extends KeyedTables {
         assertThat(table().edits().ofGraves()).isEmpty();
     }
 
+    @Test
+    void aTableThatIsMadePlainAtLevel13KeepsItsDeletesForTheSameOrder() {
+        create(ORDERED);
+        send(put(1, 5, "a"), delete(1, 6));
+        Rekeying.turnOff(context(), false);
+        Rekeying.apply(context(), ORDERED, Set.of());
+        send(put(1, 5, "a"));
+        assertThat(rows()).isEmpty();
+    }
+
     private void upgrade() {
         client.cluster().raiseLevel(FormatLevel.NEWEST).join();
     }

@@ -23,7 +23,9 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.EarlierChanges;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -59,9 +61,50 @@ public final class SchemaCommand extends CatalogCommand {
                             description =
                                     "Give it a key in logs that no record has, which keeps cuts small. Producers must look it up.")
                     boolean uniqueField,
-            @Mixin NoticeOption notice) {
+            @Mixin NoticeOption notice,
+            @Mixin LocationsOption locations) {
+        if (!uniqueField) {
+            publishDroppedValues(table, column, locations);
+        }
         alter(table, notice, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
         warn(table, altered -> MappingWarnings.ofName(altered, column));
+        warn(
+                table,
+                altered -> MappingWarnings.ofForgottenKeys(
+                        altered, column, catalog().clock().join().level()));
+    }
+
+    /** For a drop that could not publish the changes before it. */
+    private void publishDroppedValues(TableName name, String column, LocationsOption locations) {
+        Table table = catalog().cut(name).join().table();
+        Optional<Instant> droppedAt = table.schema().recordFormat() == Upsert.Format.DEBEZIUM
+                ? EarlierChanges.lastDropOf(catalog(), table, column)
+                : Optional.empty();
+        if (droppedAt.isEmpty()) {
+            return;
+        }
+        boolean hasSome = false;
+        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
+            hasSome = EarlierChanges.precedeADrop(stores, table, droppedAt.get());
+            if (hasSome) {
+                publishAll(stores, table);
+            }
+        } catch (RuntimeException e) {
+            String why = Failures.expected(e).orElseThrow(() -> e).getMessage();
+            if (hasSome) {
+                throw ExitCode.REFUSED.failure(
+                        "expected the changes from before '%s' was dropped to be published, or the new column would show their values. Nothing was changed: %s"
+                                .formatted(column, why));
+            }
+            note(
+                    "warning: if changes from before the drop of that column are not published yet, it shows their values. Could not look: "
+                            + why);
+        }
+    }
+
+    private void publishAll(Stores stores, Table table) {
+        EarlierChanges.publish(
+                WorkerContext.of(catalog(), stores, table.name(), user()).withListener(event -> {}), table);
     }
 
     @Command(name = "add-field", description = "Add a field to a struct inside a column.")
@@ -134,8 +177,7 @@ public final class SchemaCommand extends CatalogCommand {
             Table altered = catalog().cut(table).join().table();
             if (altered.schema().recordFormat() == Upsert.Format.DEBEZIUM) {
                 try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
-                    EarlierChanges.publish(
-                            WorkerContext.of(catalog(), stores, table, user()).withListener(event -> {}), altered);
+                    publishAll(stores, altered);
                 }
             }
         } catch (RuntimeException e) {

@@ -427,7 +427,8 @@ public final class TableCommand extends CatalogCommand {
             @Mixin LocationsOption locations) {
         try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
             UpsertOptions.Result result = options.apply(
-                    WorkerContext.of(catalog(), stores, name, user()).withListener(event -> {}));
+                    WorkerContext.of(catalog(), stores, name, user()).withListener(event -> {}),
+                    warning -> note("warning: " + warning));
             print(result, result.text());
         }
     }

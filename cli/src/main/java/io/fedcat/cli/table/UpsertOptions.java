@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,7 +60,7 @@ final class UpsertOptions {
     @Option(names = "--off", description = "Let each later record add a row again.")
     boolean off;
 
-    Result apply(WorkerContext context) {
+    Result apply(WorkerContext context, Consumer<String> warn) {
         TableName name = context.table();
         if (off) {
             if (debezium != null || dropsDuplicates || rememberDeletes != 0 || dropsOrder || !orderBy.isEmpty()) {
@@ -76,7 +77,7 @@ final class UpsertOptions {
         if (forgetsDeletes) {
             accepted.add(Rekeying.Loss.DELETES);
         }
-        long duplicates = Rekeying.apply(context, upsert, accepted);
+        long duplicates = Rekeying.apply(context, upsert, accepted, warn);
         if (duplicates > 0 && !dropsDuplicates) {
             throw ExitCode.REFUSED.failure(
                     "expected one row for each key; found %s more. Nothing was changed. To keep only each key's latest, add --drop-duplicates"

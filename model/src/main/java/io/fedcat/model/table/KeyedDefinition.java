@@ -31,6 +31,10 @@ public final class KeyedDefinition {
         }
     }
 
+    public static boolean canOrder(Column column) {
+        return !column.key() && ORDERED.contains(column.type().kind());
+    }
+
     private static void requireKey(Schema schema) {
         List<Column> key = schema.keyColumns();
         if (key.isEmpty()) {
@@ -58,7 +62,7 @@ public final class KeyedDefinition {
                             + " source's position, such as source.lsn");
         }
         for (Column column : order) {
-            if (column.key() || !ORDERED.contains(column.type().kind())) {
+            if (!canOrder(column)) {
                 throw ErrorCode.BAD_SCHEMA.exception(
                         "expected in order_by whole numbers, dates or times outside the key; found '%s', of the type %s",
                         column.name(), column.type());

@@ -31,7 +31,7 @@ record KeyedRows(RowChanges changes, BitSet missed) {
             }
             changes.kill(row.origin());
             if (!deleted) {
-                changes.add(values);
+                changes.addInPlaceOf(row.origin(), values);
             }
         }));
         return new KeyedRows(changes.build(), missed);

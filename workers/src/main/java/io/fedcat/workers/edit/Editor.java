@@ -113,7 +113,8 @@ public final class Editor {
     private Optional<RowChanges> ifUncorrected(RowChanges changes, Table now) {
         return Correctable.anyOf(context.stores(), changes, now)
                 ? Optional.empty()
-                : Optional.of(new RowChanges(changes.read(), now.changedAt(), changes.killed(), changes.added()));
+                : Optional.of(new RowChanges(
+                        changes.read(), now.changedAt(), changes.killed(), changes.added(), changes.replaced()));
     }
 
     private Optional<Problem> commit(
@@ -141,7 +142,7 @@ public final class Editor {
                 killed,
                 LaterSchema.addedRows(changes, table),
                 killed.isEmpty() ? 0 : changes.version(),
-                keys.graves()));
+                keys.graves(staged)));
         all.addAll(alongside.get());
         long rows = Math.max(killed.size(), changes.addedRows());
         String what = "an edit of " + rows + " rows";

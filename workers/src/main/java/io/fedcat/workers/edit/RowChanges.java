@@ -11,9 +11,12 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.input.ColumnValues;
+import io.fedcat.workers.keyed.PlainDeletes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param version the cut's
  * @param killed the rows that are deleted, and the old versions of those that are updated
  * @param added the new rows and versions, with all of the table's columns
+ * @param replaced by the number of a new version among those, its old one. Only a table that notes its deletes needs them.
  */
-public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added) {
+public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added, Map<Integer, Origin> replaced) {
     /** They are held in the heap, and written while corrections wait. */
     public static final int MAX_ADDED = 1_000_000;
 
@@ -50,12 +54,15 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
         private final DeadSet.Builder killed = new DeadSet.Builder();
         private final List<Batch> added = new ArrayList<>();
         private final List<Row> waiting = new ArrayList<>();
+        private final Map<Integer, Origin> replaced = new HashMap<>();
+        private final boolean notesDeletes;
         private long rows;
         private long bytes;
 
         public Builder(Table read, long version) {
             this.read = read;
             this.version = version;
+            this.notesDeletes = PlainDeletes.areNoted(read);
             this.fitting = new ColumnValues(read.schema());
             this.types = read.schema().columns().stream().map(Column::type).toList();
         }
@@ -78,9 +85,17 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
             }
         }
 
+        /** As {@link #add}, for the new version of a row that it has killed. */
+        public void addInPlaceOf(Origin old, List<? extends @Nullable Object> values) {
+            if (notesDeletes) {
+                replaced.put((int) rows, old);
+            }
+            add(values);
+        }
+
         public RowChanges build() {
             pack();
-            return new RowChanges(read, version, killed.build(), List.copyOf(added));
+            return new RowChanges(read, version, killed.build(), List.copyOf(added), Map.copyOf(replaced));
         }
 
         private void pack() {

@@ -8,6 +8,7 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.keyed.HeldRows;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class DeadShare {
         try (Stream<DataFile> listed =
                 stores.files(table, source).plan(new FileBounds(snapshot, List.of()), none, none, any -> true)) {
             long bytes = 0;
+            DeadSet held = null;
             for (Iterator<DataFile> files = listed.iterator(); bytes < targetBytes && files.hasNext(); ) {
                 DataFile file = files.next();
                 long enough = isOfAPurge() ? 1 : Math.max(1, (file.rows() + 4) / 5);
@@ -52,11 +54,19 @@ public final class DeadShare {
                         && stores.deadRows().mask(table, source, file).getLongCardinality() >= enough
                         && (!isOfAPurge()
                                 || dead.hasAnyOf(stores.files(table, source).batches(file, none)))) {
-                    chosen.add(file);
-                    bytes += file.bytes();
+                    held = held == null ? heldIn(stores, table) : held;
+                    if (held.mostIn(file) == 0) {
+                        chosen.add(file);
+                        bytes += file.bytes();
+                    }
                 }
             }
         }
         return chosen;
+    }
+
+    /** A purge erases those too. */
+    private DeadSet heldIn(Stores stores, Table table) {
+        return isOfAPurge() ? DeadSet.NONE : HeldRows.of(stores, table);
     }
 }

@@ -1,14 +1,29 @@
 package io.fedcat.workers.ingest;
 
+import io.fedcat.client.Blocking;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.History;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +35,9 @@ public final class EarlierChanges {
     /** It is longer than a dead publisher's claim usually lasts. */
     private static final Duration WITHOUT_PROGRESS = Duration.ofSeconds(15);
 
+    /** A lane may go on with a tombstone or a transaction's marker, which are no rows. */
+    private static final int FIRST_RECORDS = 16;
+
     private EarlierChanges() {}
 
     /** @throws CatalogException if their publishing stands still */
@@ -27,6 +45,54 @@ public final class EarlierChanges {
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .forEach(log -> publish(context.withPatience(WITHOUT_PROGRESS), table, log));
+    }
+
+    /**
+     * Whether a log has an unpublished change whose timestamp lies before a drop.
+     * A clock that is off can only make the caller publish changes sooner, as a pool would have.
+     */
+    public static boolean precedeADrop(Stores stores, Table table, Instant droppedAt) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .anyMatch(log -> beginBefore(stores.log(table, log), table, log, droppedAt.toEpochMilli()));
+    }
+
+    /** It is empty unless the history still has the drop of a column of this name. */
+    public static Optional<Instant> lastDropOf(FedcatClient client, Table table, String column) {
+        for (long before = table.schema().id() + 1; ; ) {
+            List<History.Entry> page = Blocking.await(client.history(table.name(), before, Limits.PAGE_SIZE))
+                    .entries();
+            OptionalLong atMs = page.stream()
+                    .filter(entry -> entry.changes().stream()
+                            .anyMatch(change -> change.type().equals("alter")
+                                    && List.of(change.summary().split(", ", -1)).contains("drop " + column)))
+                    .mapToLong(History.Entry::clockMs)
+                    .max();
+            if (atMs.isPresent()) {
+                return Optional.of(
+                        Instant.now().minusMillis(Blocking.await(client.clock()).clockMs() - atMs.getAsLong()));
+            }
+            if (page.isEmpty()) {
+                return Optional.empty();
+            }
+            before = page.get(0).version();
+        }
+    }
+
+    private static boolean beginBefore(LogStore store, Table table, Source log, long timeMs) {
+        LaneVector published = log.lanes().end();
+        LaneVector ends = store.ends(published.size());
+        List<LaneRange> first = IntStream.range(0, published.size())
+                .filter(lane -> ends.get(lane) > published.get(lane))
+                .mapToObj(lane -> LaneRange.of(
+                        lane, published.get(lane), Math.min(ends.get(lane), published.get(lane) + FIRST_RECORDS)))
+                .toList();
+        Projection timestamps = Projection.ofTimestamps(table, log).asking(Undecodable.PASS_OVER_MISFITS);
+        try (RowReader records = BatchReader.concat(first, range -> store.batches(range, timestamps))
+                .rows()) {
+            return records.toList().stream()
+                    .anyMatch(record -> record.get(0) instanceof Long sentAtMs && sentAtMs <= timeMs);
+        }
     }
 
     private static void publish(WorkerContext context, Table table, Source log) {

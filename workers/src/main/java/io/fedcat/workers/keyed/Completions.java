@@ -148,7 +148,22 @@ final class Completions {
     void add(Key key, Version record, List<@Nullable Object> values) {
         added.add(record.origin());
         partials.put(
-                record.origin(), new Partial(key, record, values, new BitSet(), List.of(), new BitSet(), null, false));
+                record.origin(),
+                new Partial(key, record, values, new BitSet(), new ArrayList<>(), new BitSet(), null, false));
+    }
+
+    /** For a record that is its key's row, but for some columns that must be null. */
+    void empty(Key key, Version record, List<@Nullable Object> values, BitSet columns) {
+        List<@Nullable Object> kept = new ArrayList<>(values);
+        columns.stream().forEach(column -> kept.set(column, null));
+        Partial own = partials.get(record.origin());
+        add(key, record, kept);
+        if (own != null) {
+            own.leftOut.andNot(columns);
+            partials.put(
+                    record.origin(),
+                    new Partial(key, record, kept, own.leftOut, own.literals, own.nulls, own.base, own.isRenamed));
+        }
     }
 
     /** A change of key is a delete and an insert at one place in PostgreSQL's log. */

@@ -25,6 +25,9 @@ final class DoubledKeys {
     /** Likewise, one that a statement made of a row of the source. */
     private static final long ALSO_THE_SOURCES = 3;
 
+    /** Likewise, any row that a change of key has displaced. */
+    private static final long BY_A_CHANGE_OF_KEY = 4;
+
     private enum Left {
         NO_ROW,
         THE_LATER,
@@ -47,15 +50,54 @@ final class DoubledKeys {
     }
 
     /** For an insert that replaces a row. */
-    void inserted(Key key, Order order, Order transaction, Version row) {
+    void inserted(Key key, Version insert, Order transaction, Version row, boolean changesAKey) {
         if (!transaction.isKnown()) {
             return;
         }
+        Order order = insert.order();
         values.want(key);
         if (isDoubled(key, transaction)) {
             countUp(Mark.FURTHER_ROWS.of(key, transaction));
         }
         states.mark(Mark.DOUBLED.of(key, transaction), order);
+        if (changesAKey || moves.has(order)) {
+            states.mark(displacedOf(key, transaction, BY_A_CHANGE_OF_KEY), order);
+        }
+        displace(key, insert, transaction, row);
+    }
+
+    /** For an update that replaces a row, and carries the one that it means. If that was displaced, the two change places. */
+    void updated(Key key, Version update, Order transaction, Version row) {
+        Fingerprints.Deleted named =
+                transaction.isKnown() && hasOtherRows(key, transaction) ? values.ofUpdate(update.origin()) : null;
+        if (named == null) {
+            return;
+        }
+        values.want(key);
+        DisplacedRows.Rows others =
+                displaced.of(key, transaction, update.origin().lane());
+        boolean namesTheEarlier = wasDisplaced(key, transaction).test(named.values()) && others.mayHave(named.values());
+        if (named.values() != values.ofRow(row.origin())
+                && (namesTheEarlier || (!named.mayBeOnlyAKey() && row.origin().author() != Author.STATEMENT))) {
+            others.remove(named.values());
+            displace(key, update, transaction, row);
+            if (namesTheEarlier) {
+                states.mark(Mark.DEFERRABLE.of(Mark.TABLE), update.order());
+            }
+        }
+    }
+
+    /** Whether a change lies before a delete of its own transaction that gave its key a row back. Then it is a replay. */
+    boolean hasPassed(Key key, Order order, Order transaction) {
+        Grave grave = states.grave(key);
+        return grave != null
+                && grave.order().isAbove(order)
+                && !grave.order().isAbove(orderOf(Mark.UNDOUBLED.of(key)))
+                && orderOf(Mark.DOUBLED.of(key, transaction)).isKnown();
+    }
+
+    private void displace(Key key, Version by, Order transaction, Version row) {
+        Order order = by.order();
         states.mark(displacedOf(key, transaction, values.ofRow(row.origin())), order);
         if (row.origin().author() == Author.STATEMENT) {
             states.mark(
@@ -65,7 +107,7 @@ final class DoubledKeys {
                 states.mark(displacedOf(key, transaction, ALSO_THE_SOURCES), order);
             }
         }
-        displaced.add(key, transaction, row);
+        displaced.of(key, transaction, by.origin().lane()).add(row);
     }
 
     /** An earlier release marked no statement's keys, so one of its rows without an order counts as inserted. */
@@ -89,24 +131,27 @@ final class DoubledKeys {
         if (!delete.order().isAbove(undoubled)) {
             return true;
         }
-        boolean isDoubled = isDoubled(key, transaction);
-        Key furtherDeletes = Mark.FURTHER_DELETES.of(key, transaction);
-        if (!isDoubled && !orderOf(Mark.FURTHER_ROWS.of(key, transaction)).isAbove(orderOf(furtherDeletes))) {
+        if (!hasOtherRows(key, transaction)) {
             return false;
         }
         values.want(key);
-        Verdict verdict = judge(key, delete, transaction, row);
+        DisplacedRows.Rows others =
+                displaced.of(key, transaction, delete.origin().lane());
+        Verdict verdict = judge(key, delete, transaction, row, others);
         boolean isRestored = verdict.left == Left.THE_EARLIER
-                && displaced.restore(key, transaction, row, delete.origin(), wasDisplaced(key, transaction));
-        displaced.forget(key, transaction);
+                && others.restore(row, delete.origin(), wasDisplaced(key, transaction));
         if (verdict.isInDoubt) {
             inDoubt.add(delete.origin());
         }
         if (verdict.left == Left.NO_ROW) {
+            others.clear();
             return false;
         }
-        if (!isDoubled) {
-            countUp(furtherDeletes);
+        if (verdict.left == Left.THE_LATER) {
+            others.remove(values.ofDelete(delete.origin()).values());
+        }
+        if (!isDoubled(key, transaction)) {
+            countUp(Mark.FURTHER_DELETES.of(key, transaction));
         }
         states.mark(Mark.UNDOUBLED.of(key), delete.order());
         if (isRestored) {
@@ -121,15 +166,21 @@ final class DoubledKeys {
         return inDoubt;
     }
 
-    private Verdict judge(Key key, Version delete, Order transaction, Version row) {
+    private Verdict judge(Key key, Version delete, Order transaction, Version row, DisplacedRows.Rows others) {
         Fingerprints.Deleted named = values.ofDelete(delete.origin());
         LongPredicate wasDisplaced = wasDisplaced(key, transaction);
-        boolean namesTheEarlier = wasDisplaced.test(named.values());
-        boolean mayBeOnlyTheTables = wasDisplaced.test(PERHAPS_ONLY_THE_TABLES);
-        boolean wasEdited = mayBeOnlyTheTables || wasDisplaced.test(OF_A_STATEMENT);
+        boolean namesTheEarlier = wasDisplaced.test(named.values()) && others.mayHave(named.values());
+        boolean mayBeOnlyTheTables = wasDisplaced.test(PERHAPS_ONLY_THE_TABLES) && others.mayHaveAStatements();
+        boolean wasEdited = mayBeOnlyTheTables || (wasDisplaced.test(OF_A_STATEMENT) && others.mayHaveAStatements());
         boolean isDeferrable = states.markOf(Mark.DEFERRABLE.of(Mark.TABLE)).isPresent();
-        boolean seemsDeferred =
-                isDeferrable || named.changesAKey() || moves.has(delete.order()) || moves.has(row.order());
+        boolean seemsDeferred = isDeferrable
+                || named.changesAKey()
+                || moves.has(delete.order())
+                || moves.has(row.order())
+                || (wasDisplaced.test(BY_A_CHANGE_OF_KEY)
+                        && !named.mayBeOnlyAKey()
+                        && named.values() == values.ofRow(row.origin())
+                        && !wasEdited);
         if (namesTheEarlier && seemsDeferred && named.values() == values.ofRow(row.origin())) {
             return new Verdict(Left.THE_LATER, false);
         }
@@ -169,6 +220,13 @@ final class DoubledKeys {
         return some -> orderOf(displacedOf(key, transaction, some)).isKnown();
     }
 
+    private boolean hasOtherRows(Key key, Order transaction) {
+        return orderOf(Mark.DOUBLED.of(key, transaction)).isKnown()
+                && (isDoubled(key, transaction)
+                        || orderOf(Mark.FURTHER_ROWS.of(key, transaction))
+                                .isAbove(orderOf(Mark.FURTHER_DELETES.of(key, transaction))));
+    }
+
     private boolean isDoubled(Key key, Order transaction) {
         Order inserted = orderOf(Mark.DOUBLED.of(key, transaction));
         Grave grave = states.grave(key);
@@ -177,7 +235,7 @@ final class DoubledKeys {
     }
 
     private static Key displacedOf(Key key, Order transaction, long values) {
-        return Mark.DISPLACED.of(new Key(key.high(), key.low() ^ values), transaction);
+        return Mark.DISPLACED.of(key.with(values), transaction);
     }
 
     private void countUp(Key mark) {

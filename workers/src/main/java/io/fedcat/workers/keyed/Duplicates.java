@@ -30,7 +30,7 @@ final class Duplicates {
      * @param keepsGraves whether those that it has still count
      * @param graves gains those of such deletes
      */
-    static DeadSet of(Stores stores, Table table, boolean wasPlain, boolean keepsGraves, Graves graves) {
+    static DeadSet of(Stores stores, Table table, boolean wasPlain, boolean keepsGraves, Graves graves, Doubts doubts) {
         Comparator<Version> byAge = Precedence.OF_ROWS
                 .thenComparing(version -> table.find(version.origin().source()).isPresent())
                 .thenComparing(
@@ -45,12 +45,17 @@ final class Duplicates {
             GraveFiles files = GraveFiles.of(stores, table);
             files.inForce().forEach(file -> files.read(file, remembered::bury));
         }
+        DeleteNotes notes = new DeleteNotes(stores, table, wasUnjudged);
         KeyMap winners = new KeyMap(orderColumns);
         KeyMap outOfTurn = new KeyMap(orderColumns);
         DeadSet.Builder losers = new DeadSet.Builder();
         LiveRows live = LiveRows.keysOf(stores, table);
         live.forAll(live.eachKey((key, version) -> {
-            if (isAReplay(remembered, key, version)) {
+            Precedence.Verdict verdict = judge(remembered, notes, key, version);
+            if (verdict == Precedence.Verdict.IN_DOUBT && !notes.isADelete(key, version.origin())) {
+                doubts.mayBeAReplay(version.origin());
+            }
+            if (verdict != Precedence.Verdict.WINS) {
                 add(losers, version);
                 return;
             }
@@ -67,25 +72,30 @@ final class Duplicates {
         if (!wasUnjudged) {
             return losers.build();
         }
-        UnappliedDeletes deletes = new UnappliedDeletes(stores, table, graves, losers);
+        UnappliedDeletes deletes = new UnappliedDeletes(stores, table, notes, graves, losers, doubts);
+        if (!notes.haveBegun() && !LogDeletes.areAllHeld(stores, table)) {
+            doubts.mayLackDeletes();
+        }
         deletes.gather(winners, outOfTurn);
-        DeadSet spared = deletes.judge(byAge, (key, row) -> !isAReplay(remembered, key, row));
+        DeadSet spared =
+                deletes.judge(byAge, (key, row) -> judge(remembered, notes, key, row) == Precedence.Verdict.WINS);
         return losers.build().minus(spared);
     }
 
-    private static boolean isAReplay(GraveMap remembered, Key key, Version row) {
+    /** Against its key's grave. A row from before the table was made plain may rightly have that grave's order. */
+    private static Precedence.Verdict judge(GraveMap remembered, DeleteNotes notes, Key key, Version row) {
         Grave grave = remembered.get(key);
-        return grave != null
-                && !row.origin().source().equals(Edits.SOURCE)
-                && Precedence.of(
-                                new Precedence.Change(
-                                        ChangeOp.PUT,
-                                        row.order(),
-                                        Order.NONE,
-                                        row.origin().lane()),
-                                null,
-                                grave)
-                        == Precedence.Verdict.OUTDATED;
+        if (grave == null || row.origin().source().equals(Edits.SOURCE)) {
+            return Precedence.Verdict.WINS;
+        }
+        Precedence.Verdict verdict = Precedence.of(
+                new Precedence.Change(
+                        ChangeOp.PUT, row.order(), Order.NONE, row.origin().lane()),
+                null,
+                grave);
+        return verdict == Precedence.Verdict.IN_DOUBT && !notes.arrivedWhilePlain(row.origin())
+                ? Precedence.Verdict.WINS
+                : verdict;
     }
 
     private static void add(DeadSet.Builder losers, Version row) {

@@ -60,6 +60,7 @@ final class Fingerprints {
     /** For each of those, the columns that its schema gives no default. */
     private final Map<Origin, BitSet> withoutDefaults = new HashMap<>();
 
+    private final Set<Origin> wantedUpdates = new HashSet<>();
     private final Set<Origin> wantedDead = new HashSet<>();
     private final Map<Origin, Dead> dead = new HashMap<>();
     private int known;
@@ -100,12 +101,20 @@ final class Fingerprints {
         return deletes.getOrDefault(delete, UNREAD);
     }
 
+    /** The row that an update replaces. It is null until the next {@link #read}. */
+    @Nullable
+    Deleted ofUpdate(Origin update) {
+        wantedUpdates.add(update);
+        return deletes.get(update);
+    }
+
     /** Returns whether more keys have been wanted since the last time. */
     boolean read() {
-        if (wanted.size() + wantedDead.size() == known) {
+        if (wanted.size() + wantedDead.size() + wantedUpdates.size() == known) {
             return false;
         }
-        known = wanted.size() + wantedDead.size();
+        known = wanted.size() + wantedDead.size() + wantedUpdates.size();
+        wantedUpdates.forEach(update -> deletes.put(update, UNREAD));
         RowImages images = new RowImages(round.table(), round.log());
         readNewRows(images);
         readPublishedRows(images);
@@ -132,11 +141,6 @@ final class Fingerprints {
                 mayHaveDefaults,
                 images.hasHeaders(batch, row),
                 images.changesAKey(batch, row));
-    }
-
-    static long ofValue(Batch batch, int row, int place) {
-        return digestOf(IntStream.of(place), column -> batch.column(column).get(row))
-                .getLong();
     }
 
     static ByteBuffer digestOf(Batch batch, int row, IntPredicate columns) {

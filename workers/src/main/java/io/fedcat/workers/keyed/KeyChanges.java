@@ -21,6 +21,7 @@ import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.edit.RowChanges;
+import io.fedcat.workers.edit.StagedEdit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,8 +79,10 @@ public final class KeyChanges {
         }
     }
 
-    public Graves graves() {
-        return graves;
+    public Graves graves(StagedEdit staged) {
+        return PlainDeletes.areNoted(staged.table()) && !changes.added().isEmpty()
+                ? PlainStatements.notesOf(stores, changes, staged)
+                : graves;
     }
 
     /**

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +54,11 @@ final class KeyStates {
                 : row;
     }
 
+    boolean isRowOf(Key key, Version version) {
+        Version row = row(key);
+        return row != null && row.origin().equals(version.origin());
+    }
+
     /** @param row the key's {@link #row}, which dies */
     void replace(Key key, @Nullable Version row, Version next) {
         if (row != null) {
@@ -76,6 +80,12 @@ final class KeyStates {
         revived.add(earlier.origin());
     }
 
+    /** For a record whose row the edit adds in its place. */
+    void kill(Origin record) {
+        killed.add(record);
+        revived.remove(record);
+    }
+
     void kill(String log, int lane, long from, long to) {
         if (from < to) {
             killed.add(log, LaneRange.of(lane, from, to));
@@ -84,7 +94,7 @@ final class KeyStates {
 
     void killAll(Predicate<Version> dies) {
         DeadSet.Builder dying = new DeadSet.Builder();
-        forEachRow(row -> {
+        forEachRow((key, row) -> {
             if (dies.test(row)) {
                 dying.add(row.origin());
             }
@@ -93,10 +103,10 @@ final class KeyStates {
     }
 
     /** Some of them may be dead. */
-    void forEachRow(Consumer<Version> action) {
+    void forEachRow(BiConsumer<Key, Version> action) {
         BiConsumer<Key, Version> unlessDeleted = (key, row) -> {
             if (!row.isDeleted()) {
-                action.accept(row);
+                action.accept(key, row);
             }
         };
         index.forEachRow(unlessDeleted);

@@ -93,6 +93,22 @@ public final class LogDeletes {
         });
     }
 
+    /** Whether the log still holds every record that the table has published. */
+    static boolean areAllHeld(Stores stores, Table table) {
+        return table.sources().stream()
+                .filter(log -> log.kind() == SourceKind.LOG)
+                .allMatch(log -> {
+                    LaneVector end = log.lanes().end();
+                    long published =
+                            IntStream.range(0, end.size()).mapToLong(end::get).sum();
+                    return published == 0
+                            || published
+                                    == heldOf(stores.log(table, log), log.lanes(), Reach.PUBLISHED).stream()
+                                            .mapToLong(LaneRange::length)
+                                            .sum();
+                });
+    }
+
     /** For those of some published records that have one, and that the log still holds. */
     static Map<Origin, Long> timestampsOf(Stores stores, Table table, Set<Origin> wanted) {
         Map<Origin, Long> found = new HashMap<>();

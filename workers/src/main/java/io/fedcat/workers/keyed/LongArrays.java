@@ -1,6 +1,7 @@
 package io.fedcat.workers.keyed;
 
 import io.fedcat.stores.bad.Undecodable;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowImages;
@@ -41,6 +42,21 @@ final class LongArrays {
         return array > 0 && row.filter(length -> length <= SLACK * array).sum() >= LEAST_LONG_ROW;
     }
 
+    /** For a change whose row has a null in its place, the least length of an array that may lie apart from that row. */
+    static int leastApartFrom(Batch envelopes, int row) {
+        long[] lengths = RowImages.lengthsIn(envelopes, row).toArray();
+        return IntStream.rangeClosed(1, (int) LEAST_LONG_ROW)
+                .filter(array -> mayLieApart(array, LongStream.concat(LongStream.of(array), LongStream.of(lengths))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** What {@link #leastApartFrom} takes. */
+    static Projection rowsAfter(ChangeRound round) {
+        return Projection.ofEnvelopes(round.table(), round.log(), List.of("after"))
+                .asking(Undecodable.PASS_OVER_MISFITS);
+    }
+
     void add(Origin record, long length) {
         nulled.merge(record, length, Math::max);
     }
@@ -49,9 +65,7 @@ final class LongArrays {
     List<Origin> inWideRows(ChangeRound round) {
         List<Origin> found = new ArrayList<>();
         if (!nulled.isEmpty()) {
-            Projection after = Projection.ofEnvelopes(round.table(), round.log(), List.of("after"))
-                    .asking(Undecodable.PASS_OVER_MISFITS);
-            round.readThose(nulled.keySet(), after, (batch, row) -> {
+            round.readThose(nulled.keySet(), rowsAfter(round), (batch, row) -> {
                 long array = nulled.getOrDefault(batch.origin(row), 0L);
                 if (mayLieApart(array, LongStream.concat(LongStream.of(array), RowImages.lengthsIn(batch, row)))) {
                     found.add(batch.origin(row));

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ public final class Rekeying {
      * @throws CatalogException if the catalog refuses it
      */
     public static long apply(WorkerContext context, UpsertSpec upsert, Set<Loss> accepted) {
+        return apply(context, upsert, accepted, warning -> {});
+    }
+
+    /** @param warn is told what could not be decided, once the table is keyed */
+    public static long apply(WorkerContext context, UpsertSpec upsert, Set<Loss> accepted, Consumer<String> warn) {
         TableClient catalog = new TableClient(context);
         catalog.level().require(FormatLevel.LEVEL_12, "a keyed table");
         Table first = keyed(catalog.table(), upsert);
@@ -77,10 +83,18 @@ public final class Rekeying {
                                     PlainDeletes.filesOf(table).stream())
                             .toList();
             Graves graves = Graves.of(keyed.schema());
-            DeadSet losers =
-                    Duplicates.of(context.stores(), keyed, !table.keyed(), !accepted.contains(Loss.DELETES), graves);
+            Doubts doubts = new Doubts();
+            DeadSet losers = Duplicates.of(
+                    context.stores(), keyed, !table.keyed(), !accepted.contains(Loss.DELETES), graves, doubts);
             if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
                 return losers.size();
+            }
+            List<String> warnings = doubts.warnings(context.stores(), table);
+            DeadSet setAside = doubts.setAside(context.stores(), table, turn.token());
+            if (!setAside.isEmpty()) {
+                // An edit kills either bad records or other rows.
+                save(turn, List.of(staged.settingAside(setAside)), setAside.size(), setAside.size() + " bad records");
+                staged = turn.begin();
             }
             List<SchemaEdit> remaps = log.map(name -> toNewFormat(
                             table, table.source(name), keyed.schema().recordFormat()))
@@ -90,7 +104,7 @@ public final class Rekeying {
                 catalog.save(List.of(new Alter(table.name(), table.schema().id(), remaps)));
                 staged = turn.begin();
             }
-            Edit edit = staged.killing(losers)
+            Edit edit = staged.killing(losers.minus(setAside))
                     .withGraves(
                             GraveFiles.of(context.stores(), keyed).write(turn.token(), graves, catalog.level()),
                             forgotten);
@@ -100,6 +114,7 @@ public final class Rekeying {
                     List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),
                     losers.size(),
                     "keyed the table");
+            warnings.forEach(warn);
             return losers.size();
         } finally {
             publishing.ifPresent(Turn::close);
@@ -144,7 +159,7 @@ public final class Rekeying {
         }
     }
 
-    /** For a table that is about to lose its order, which alone says what its graves from below format level 14 go by. */
+    /** For a table that is about to lose its order, which alone says what the graves of the release of format level 13 go by. */
     private static void nameTheOrderOfGraves(WorkerContext context) {
         TableClient catalog = new TableClient(context);
         Predicate<Table> hasUnnamed = table -> table.keyed()
@@ -154,7 +169,7 @@ public final class Rekeying {
                                 .orderOfGraves(file)
                                 .isEmpty());
         Table first = catalog.table();
-        if (!catalog.level().has(FormatLevel.LEVEL_14) || !hasUnnamed.test(first)) {
+        if (!hasUnnamed.test(first)) {
             return;
         }
         try (EditTurn turn = EditTurn.await(context, first)) {
@@ -224,7 +239,7 @@ public final class Rekeying {
         return keyed;
     }
 
-    private static Table with(Table table, @Nullable Upsert upsert) {
+    static Table with(Table table, @Nullable Upsert upsert) {
         Schema schema = table.schema();
         return table.with(
                 table.changedAt(), new Schema(schema.id(), schema.columns(), upsert, schema.layout()), table.sources());

@@ -3,7 +3,6 @@ package io.fedcat.workers.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.model.schema.Column;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
@@ -12,57 +11,69 @@ import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Origin;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A record that has the order and the values of its key's row leaves that row in place, so that whoever follows the table's changes sees none. */
+/**
+ * A record that has the order and the values of its key's row leaves that row in place, so that whoever follows the table's changes sees
+ * none. Nor does a repeated change fill the nulls of {@link AddedColumns}.
+ */
 final class Repeats {
     /**
      * @param leftOut the columns that it says are unchanged
-     * @param ofSuccessors a digest for each of the {@link #successors}
+     * @param later the columns that were added after its change, and that it would give a value
+     * @param values null if there are no such columns
      */
-    private record Tie(Key key, Version record, BitSet leftOut, ByteBuffer digest, LongBuffer ofSuccessors) {}
+    private record Tie(
+            Key key,
+            Version record,
+            BitSet leftOut,
+            BitSet later,
+            ByteBuffer digest,
+            @Nullable List<@Nullable Object> values) {}
 
     private final ChangeRound round;
     private final KeyIndex index;
     private final KeyStates states;
+    private final Completions completions;
+    private final AddedColumns added;
 
     /** By the origin of a published row, the last record that has its order. */
     private final Map<Origin, Tie> ties = new HashMap<>();
 
-    /**
-     * The places of the columns that may have a dropped one's field. Debezium repeats changes from before that drop, which must not fill
-     * their nulls.
-     */
-    private final BitSet successors = new BitSet();
-
-    Repeats(ChangeRound round, KeyIndex index, KeyStates states) {
-        List<Column> columns = round.table().schema().columns();
-        // Ids count from 1 in the columns' order, so a drop leaves a gap.
-        IntStream.range(0, columns.size())
-                .filter(place -> round.format().isByLsn() && columns.get(place).id() > place + 1)
-                .forEach(successors::set);
+    Repeats(ChangeRound round, KeyIndex index, KeyStates states, Completions completions) {
         this.round = round;
         this.index = index;
         this.states = states;
+        this.completions = completions;
+        this.added = new AddedColumns(round, states);
     }
 
     /** For a record that becomes its key's row. */
-    void put(Key key, Version record, Batch batch, int row, BitSet leftOut) {
+    void put(Key key, Version record, Batch decoded, Batch batch, int row) {
         Version published = record.order().isKnown() ? index.liveRow(key) : null;
         if (published != null && published.order().tiesWith(record.order())) {
-            long[] ofSuccessors = successors.stream()
-                    .mapToLong(place -> Fingerprints.ofValue(batch, row, place))
-                    .toArray();
+            BitSet leftOut = round.format().leftOut(decoded, row);
+            BitSet later = new BitSet();
+            added.laterThan(record, decoded, row).stream()
+                    .filter(place -> leftOut.get(place) || !batch.column(place).isNull(row))
+                    .forEach(later::set);
             ties.put(
                     published.origin(),
-                    new Tie(key, record, leftOut, digestOf(batch, row, leftOut), LongBuffer.wrap(ofSuccessors)));
+                    new Tie(
+                            key,
+                            record,
+                            leftOut,
+                            later,
+                            Fingerprints.digestOf(batch, row, column -> !leftOut.get(column) && !later.get(column)),
+                            later.isEmpty() ? null : batch.row(row).values()));
         }
     }
 
@@ -71,19 +82,20 @@ final class Repeats {
         DeadSet.Builder tied = new DeadSet.Builder();
         ties.forEach((published, tie) -> {
             Version live = states.row(tie.key);
-            if (live != null
-                    && live.origin().equals(tie.record.origin())
-                    && (tie.leftOut.isEmpty() || round.format().isByLsn())) {
+            if (live != null && live.origin().equals(tie.record.origin()) && (mayRepeat(tie) || !tie.later.isEmpty())) {
                 tied.add(published);
             }
         });
         Queue<Origin> repeated = new ConcurrentLinkedQueue<>();
+        Map<Origin, BitSet> keptNull = new ConcurrentHashMap<>();
         try {
             new LiveRows(round.stores(), TableScan.of(round.table())).forThose(tied.build(), batch -> {
                 for (int row = 0; row < batch.size(); row++) {
                     Tie tie = requireNonNull(ties.get(batch.origin(row)));
                     if (repeats(tie, batch, row)) {
                         repeated.add(batch.origin(row));
+                    } else if (!tie.later.isEmpty()) {
+                        keptNull.put(batch.origin(row), nullsAmong(tie.later, batch, row));
                     }
                 }
             });
@@ -94,18 +106,33 @@ final class Repeats {
             Tie tie = requireNonNull(ties.get(published));
             states.restore(tie.key, tie.record, published);
         }
+        keptNull.forEach((published, columns) -> {
+            Tie tie = requireNonNull(ties.get(published));
+            if (!columns.isEmpty()) {
+                completions.empty(tie.key, tie.record, requireNonNull(tie.values), columns);
+            }
+        });
+    }
+
+    private boolean mayRepeat(Tie tie) {
+        return tie.leftOut.isEmpty() || round.format().isByLsn();
     }
 
     private boolean repeats(Tie tie, Batch published, int row) {
-        int[] places = successors.stream().toArray();
-        return tie.digest.equals(digestOf(published, row, tie.leftOut))
-                && IntStream.range(0, places.length)
-                        .filter(i -> !tie.leftOut.get(places[i])
-                                && !published.column(places[i]).isNull(row))
-                        .allMatch(i -> tie.ofSuccessors.get(i) == Fingerprints.ofValue(published, row, places[i]));
+        return mayRepeat(tie)
+                && tie.digest.equals(Fingerprints.digestOf(
+                        published, row, column -> !tie.leftOut.get(column) && !tie.later.get(column)))
+                && tie.later.stream()
+                        .filter(place -> !tie.leftOut.get(place)
+                                && !published.column(place).isNull(row))
+                        .allMatch(place -> Objects.equals(
+                                requireNonNull(tie.values).get(place),
+                                published.column(place).get(row)));
     }
 
-    private ByteBuffer digestOf(Batch batch, int row, BitSet leftOut) {
-        return Fingerprints.digestOf(batch, row, column -> !leftOut.get(column) && !successors.get(column));
+    private static BitSet nullsAmong(BitSet columns, Batch batch, int row) {
+        BitSet nulls = new BitSet();
+        columns.stream().filter(place -> batch.column(place).isNull(row)).forEach(nulls::set);
+        return nulls;
     }
 }

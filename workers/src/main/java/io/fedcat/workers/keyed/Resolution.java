@@ -30,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ public final class Resolution {
             "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
     private static final String PERHAPS_THE_OTHER_ROW =
             "expected to tell what a delete leaves of a key that its transaction inserted while the table had a row; found that the source may have had that row too, under a deferrable key, or not. Compare the key with the source's";
+    private static final String PERHAPS_AN_EARLIER_ROW =
+            "expected to tell which rows of a truncation's own order came before it; found that the log no longer has all their records. It was applied to the others. Compare the rows of that order with the source's";
     private static final String PERHAPS_OVERTAKEN =
             "expected to tell whether a later record of its key was published while its lane was damaged; found that more were than the table remembers. If it is its key's latest, send it again";
     private static final String NAMES_NO_KEY =
@@ -61,6 +64,7 @@ public final class Resolution {
     private final PassedRecords passed;
     private final Fingerprints values;
     private final Truncations truncations;
+    private final HeldRows held;
     private final DisplacedRows displaced;
     private final DoubledKeys doubled;
     private final Completions completions;
@@ -73,6 +77,7 @@ public final class Resolution {
     private final Map<Origin, String> inDoubt = new HashMap<>();
 
     private long outdated;
+    private Optional<Boolean> hidesNulls = Optional.empty();
 
     private Resolution(
             ChangeRound round,
@@ -94,9 +99,10 @@ public final class Resolution {
         this.values = values;
         this.truncations = new Truncations(round, states);
         this.completions = new Completions(round, states, moves);
-        this.displaced = new DisplacedRows(round.log().name(), states, values, completions);
+        this.held = new HeldRows(states);
+        this.displaced = new DisplacedRows(round.log().name(), states, values, completions, held);
         this.doubled = new DoubledKeys(states, values, moves, displaced);
-        this.repeats = new Repeats(round, index, states);
+        this.repeats = new Repeats(round, index, states, completions);
     }
 
     /**
@@ -140,10 +146,7 @@ public final class Resolution {
      */
     public Edit stage(StagedEdit begun, DeadSet setAside) {
         StagedEdit staged = begun.by(Author.RECORD);
-        completions
-                .replaced()
-                .forEach(record ->
-                        states.kill(record.source(), record.lane(), record.position(), record.position() + 1));
+        completions.replaced().forEach(states::kill);
         Edit edit = staged.of(states.killed().minus(setAside), completions.rows(), 0, states.graves());
         completions.settle(staged::originOf);
         return edit;
@@ -152,6 +155,11 @@ public final class Resolution {
     /** How many records were older than their key's row or grave, as in a replay. */
     public long outdated() {
         return outdated;
+    }
+
+    /** What its last streamed change {@linkplain ChangeRecords#hidesNulls shows}, if it has any. */
+    public Optional<Boolean> hidesNulls() {
+        return hidesNulls;
     }
 
     KeyMap rows() {
@@ -226,6 +234,9 @@ public final class Resolution {
     private boolean apply(Key named, Batch decoded, Batch batch, int row) {
         ChangeOp op = format.op(decoded, row);
         Version record = keys.version(batch, row);
+        if (op == ChangeOp.CREATE || op == ChangeOp.UPDATE) {
+            hidesNulls = Optional.of(format.hidesNulls(decoded, row));
+        }
         if (op == ChangeOp.TRUNCATE) {
             truncations.apply(record, format.placeInSource(decoded, row));
         }
@@ -239,6 +250,7 @@ public final class Resolution {
             return false;
         }
         Order transaction = format.isByLsn() ? format.committedAfter(decoded, row) : Order.NONE;
+        held.met(record.origin().lane(), transaction);
         Precedence.Change change = new Precedence.Change(
                 op,
                 record.order(),
@@ -280,8 +292,8 @@ public final class Resolution {
                     states.mark(Mark.WRAPPED.of(key), Order.NONE);
                 }
                 completions.put(key, record, decoded, batch, row, live);
-                repeats.put(key, record, batch, row, format.leftOut(decoded, row));
-                put(key, change, record, live);
+                repeats.put(key, record, decoded, batch, row);
+                put(key, change, record, live, decoded, row);
                 return true;
             }
         }
@@ -309,6 +321,12 @@ public final class Resolution {
         if (later != null && goByArrival(change, later.order(), live)) {
             return Precedence.Verdict.OUTDATED;
         }
+        if (change.op() == ChangeOp.UPDATE
+                && change.after().isAbove(change.order())
+                && doubled.hasPassed(key, change.order(), change.after())) {
+            // It would pass for one that follows an insert which has waited.
+            return Precedence.Verdict.OUTDATED;
+        }
         return isOrdered
                 ? Precedence.of(live == null ? sinceItsDelete(key, change) : change, live, states.grave(key))
                 : Precedence.Verdict.WINS;
@@ -331,12 +349,17 @@ public final class Resolution {
         return change.order().tiesWith(other) || (!other.isKnown() && (live == null || !format.wantsTombstones()));
     }
 
-    private void put(Key key, Precedence.Change change, Version record, @Nullable Version live) {
+    private void put(
+            Key key, Precedence.Change change, Version record, @Nullable Version live, Batch decoded, int row) {
         if (change.op() == ChangeOp.READ) {
             truncations.noteSnapshot(record.origin(), change.after());
         }
-        if (change.op() == ChangeOp.CREATE && live != null && record.order().isAbove(live.order())) {
-            doubled.inserted(key, record.order(), change.after(), live);
+        if (live != null && record.order().isAbove(live.order())) {
+            if (change.op() == ChangeOp.CREATE) {
+                doubled.inserted(key, record, change.after(), live, format.changesAKey(decoded, row));
+            } else if (change.op() == ChangeOp.UPDATE && format.hasBefore(decoded, row)) {
+                doubled.updated(key, record, change.after(), live);
+            }
         }
         states.replace(key, live, record);
     }
@@ -350,8 +373,7 @@ public final class Resolution {
             states.mark(Mark.TAKEN.of(key), live.order());
         }
         Order taken = states.markOf(Mark.TAKEN.of(key)).orElse(Order.NONE);
-        Grave grave = Precedence.graveOf(
-                change, live == null || taken.tiesWith(record.order()) ? taken : live.order(), states.grave(key));
+        Grave grave = Precedence.graveOf(change, live, taken, states.grave(key));
         if (grave != null) {
             states.bury(key, grave);
             if (change.after().isAbove(record.order())) {
@@ -390,6 +412,7 @@ public final class Resolution {
         Map<Origin, String> reasons = new HashMap<>(refused);
         reasons.putAll(inDoubt);
         doubled.inDoubt().forEach(delete -> reasons.put(delete, PERHAPS_THE_OTHER_ROW));
+        truncations.inDoubt().forEach(truncation -> reasons.put(truncation, PERHAPS_AN_EARLIER_ROW));
         if (!reasons.isEmpty()) {
             round.refusals().add(round, reasons);
         }

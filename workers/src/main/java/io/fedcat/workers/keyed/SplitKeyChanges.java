@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Version;
@@ -20,12 +21,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The two halves of a change of key may fall into different rounds. The delete then marks the long arrays that it lacks, and the insert
- * its nulls. Whichever comes second finds the other's mark, if a null may stand for such an array.
+ * The two halves of a change of key may fall into different rounds. The delete then marks the arrays that it lacks, and the insert its
+ * nulls. Whichever comes second finds the other's mark, if a null may stand for such an array. For a short array, only the insert shows
+ * whether the source's row is wide enough for that.
  */
 final class SplitKeyChanges {
+    private record Insert(Version record, BitSet nulls) {}
+
+    /** @param length counts only if it is short for the table's row */
+    private record Array(int column, boolean isLong, int length) {}
+
     private final ChangeRound round;
     private final KeyStates states;
+    private final Map<Origin, Insert> inserts = new LinkedHashMap<>();
 
     /** By the row that each takes. */
     private final Map<Origin, Version> deletes = new LinkedHashMap<>();
@@ -38,7 +46,7 @@ final class SplitKeyChanges {
     }
 
     void insert(Version record, BitSet nulls) {
-        nulls.stream().forEach(column -> meet(record, column, Mark.NULL_IN_NEW_KEY, Mark.LONG_IN_OLD_KEY));
+        inserts.put(record.origin(), new Insert(record, (BitSet) nulls.clone()));
     }
 
     void delete(Version record, Origin row) {
@@ -47,40 +55,72 @@ final class SplitKeyChanges {
 
     /** Call it once, after all records. It gives the second halves of those that may have lost an array. */
     Set<Origin> unknowable(int[] arrayPlaces) {
-        if (deletes.isEmpty()) {
-            return unknowable;
+        if (!inserts.isEmpty()) {
+            round.readThose(inserts.keySet(), LongArrays.rowsAfter(round), (batch, row) -> {
+                Insert insert = requireNonNull(inserts.get(batch.origin(row)));
+                int least = LongArrays.leastApartFrom(batch, row);
+                insert.nulls.stream().forEach(column -> meetNull(insert.record, column, least));
+            });
         }
+        if (!deletes.isEmpty()) {
+            meetDeletes(arrayPlaces);
+        }
+        return unknowable;
+    }
+
+    private void meetDeletes(int[] arrayPlaces) {
         DeadSet.Builder taken = new DeadSet.Builder();
         deletes.keySet().forEach(taken::add);
-        Map<Origin, Map.Entry<Version, int[]>> withLongArrays = new HashMap<>();
+        Map<Origin, Map.Entry<Version, List<Array>>> withArrays = new HashMap<>();
         ChangeRound.drain(new LiveRows(round.stores(), TableScan.of(round.table())).those(taken.build()), rows -> {
             for (int row = 0; row < rows.size(); row++) {
                 List<@Nullable Object> values = rows.row(row).values();
                 Version delete = requireNonNull(deletes.get(rows.origin(row)));
-                int[] columns = IntStream.of(arrayPlaces)
-                        .filter(column -> LongArrays.mayLieApart(column, values))
-                        .toArray();
-                if (columns.length > 0) {
-                    withLongArrays.put(delete.origin(), Map.entry(delete, columns));
+                List<Array> arrays = IntStream.of(arrayPlaces)
+                        .filter(column -> LongArrays.lengthOf(column, values) > 0)
+                        .mapToObj(column -> new Array(column, LongArrays.mayLieApart(column, values), (int)
+                                LongArrays.lengthOf(column, values)))
+                        .toList();
+                if (!arrays.isEmpty()) {
+                    withArrays.put(delete.origin(), Map.entry(delete, arrays));
                 }
             }
         });
         RowImages images = new RowImages(round.table(), round.log());
-        round.readThose(withLongArrays.keySet(), images.decoded(), (batch, row) -> {
-            Map.Entry<Version, int[]> delete = requireNonNull(withLongArrays.get(batch.origin(row)));
-            IntStream.of(delete.getValue())
-                    .filter(column -> images.places().contains(column) && images.before(batch, row, column) == null)
-                    .forEach(column -> meet(delete.getKey(), column, Mark.LONG_IN_OLD_KEY, Mark.NULL_IN_NEW_KEY));
+        round.readThose(withArrays.keySet(), images.decoded(), (batch, row) -> {
+            Map.Entry<Version, List<Array>> delete = requireNonNull(withArrays.get(batch.origin(row)));
+            delete.getValue().stream()
+                    .filter(array ->
+                            images.places().contains(array.column) && images.before(batch, row, array.column) == null)
+                    .forEach(array -> meetArray(delete.getKey(), array));
         });
-        return unknowable;
     }
 
-    private void meet(Version half, int column, Mark own, Mark others) {
-        Key ofColumn = new Key(round.table().schema().columns().get(column).id(), 0);
-        if (states.markOf(others.of(ofColumn, half.order())).isPresent()) {
-            unknowable.add(half.origin());
+    /** @param least its mark holds this length in place of a lane */
+    private void meetNull(Version insert, int column, int least) {
+        Grave shortArray = states.grave(markOf(Mark.SHORT_IN_OLD_KEY, insert, column));
+        if (states.grave(markOf(Mark.LONG_IN_OLD_KEY, insert, column)) != null
+                || (shortArray != null && shortArray.lane() >= least)) {
+            unknowable.add(insert.origin());
         } else {
-            states.mark(own.of(ofColumn, half.order()), half.order());
+            states.bury(
+                    markOf(Mark.NULL_IN_NEW_KEY, insert, column), new Grave(Grave.Kind.MARK, insert.order(), least));
         }
+    }
+
+    private void meetArray(Version delete, Array array) {
+        Grave aNull = states.grave(markOf(Mark.NULL_IN_NEW_KEY, delete, array.column));
+        // An earlier release marked no length.
+        if (aNull != null && (array.isLong || (aNull.lane() > 0 && array.length >= aNull.lane()))) {
+            unknowable.add(delete.origin());
+        } else {
+            states.bury(
+                    markOf(array.isLong ? Mark.LONG_IN_OLD_KEY : Mark.SHORT_IN_OLD_KEY, delete, array.column),
+                    new Grave(Grave.Kind.MARK, delete.order(), array.isLong ? 0 : array.length));
+        }
+    }
+
+    private Key markOf(Mark mark, Version half, int column) {
+        return mark.of(new Key(round.table().schema().columns().get(column).id(), 0), half.order());
     }
 }

@@ -1,33 +1,40 @@
 package io.fedcat.workers.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
-import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.key.Key;
+import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
-import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Debezium sends a truncation to one lane. It kills the rows below its order, and outdates the records below it that other lanes still bring. */
 final class Truncations {
+    private static final long FIRST_STEP_BACK = 1024;
+
     private final ChangeRound round;
     private final Source log;
     private final KeyStates states;
     private final LaneValues<Order> placesOfSnapshots;
+    private final List<Origin> inDoubt = new ArrayList<>();
     private Order last;
 
     /** That of the last truncation, if it is new in this round, or -1. */
@@ -60,6 +67,11 @@ final class Truncations {
         placesOfSnapshots.put(record, place);
     }
 
+    /** The truncations that left a row of their own order, though it may be an earlier one. */
+    List<Origin> inDoubt() {
+        return inDoubt;
+    }
+
     void apply(Version truncation, long placeInSource) {
         Order order = truncation.order();
         Origin at = truncation.origin();
@@ -74,6 +86,9 @@ final class Truncations {
                     : isNew
                             && order.isAbove(row.order())
                             && (row.order().isKnown() || !placesOfSnapshots.isAbove(row.origin(), order)));
+            if (isNew && placeInSource >= 0 && leavesAnUnplacedRow(order, isEarlier.keySet())) {
+                inDoubt.add(at);
+            }
             states.mark(Mark.TRUNCATED.of(Mark.TABLE), order);
             last = order;
             newInLane = isNew ? at.lane() : newInLane;
@@ -82,39 +97,76 @@ final class Truncations {
 
     /** Marks a truncation's place, and reads those of the rows of its order, as far as the log has their records. */
     private Map<Origin, Boolean> compareTies(Order order, long place) {
-        states.markWithNumber(placeOf(order), Math.max(place, states.numberOf(placeOf(order))));
+        long before = states.numberOf(placeOf(order));
+        states.markWithNumber(placeOf(order), Math.max(place, before));
         Map<Integer, LongSummaryStatistics> tied = new HashMap<>();
-        states.forEachRow(row -> {
+        Map<Key, Origin> ofEdits = new HashMap<>();
+        states.forEachRow((key, row) -> {
             if (row.order().tiesWith(order) && row.origin().source().equals(log.name())) {
                 tied.computeIfAbsent(row.origin().lane(), lane -> new LongSummaryStatistics())
                         .accept(row.origin().position());
+            } else if (row.order().tiesWith(order) && place > before && states.isRowOf(key, row)) {
+                ofEdits.put(key, row.origin());
             }
         });
         Map<Origin, Boolean> isEarlier = new HashMap<>();
         ChangeRecords format = ChangeRecords.ofKeys(round.table(), log);
-        LogStore store = round.stores().log(round.table(), log);
-        LaneVector floor = store.floor(log.lanes().count());
-        List<LaneRange> held = tied.entrySet().stream()
-                .filter(lane -> lane.getValue().getMax() >= floor.get(lane.getKey()))
+        List<LaneRange> around = tied.entrySet().stream()
                 .map(lane -> LaneRange.of(
-                        lane.getKey(),
-                        Math.max(floor.get(lane.getKey()), lane.getValue().getMin()),
-                        lane.getValue().getMax() + 1))
+                        lane.getKey(), lane.getValue().getMin(), lane.getValue().getMax() + 1))
                 .toList();
-        Projection columns = format.decoded().asking((lane, position, why, raw) -> true);
-        try {
-            ChangeRound.drain(BatchReader.concat(held, range -> store.batches(range, columns)), records -> {
-                for (int row = 0; row < records.size(); row++) {
-                    long own = format.placeInSource(records, row);
-                    if (own >= 0 && own != place) {
-                        isEarlier.put(records.origin(row), own < place);
+        round.readPublished(around, format, records -> {
+            for (int row = 0; row < records.size(); row++) {
+                long own = format.placeInSource(records, row);
+                if (own >= 0 && own != place) {
+                    isEarlier.put(records.origin(row), own < place);
+                }
+            }
+        });
+        lastPlacesOf(ofEdits.keySet(), order, format)
+                .forEach((key, own) -> isEarlier.put(requireNonNull(ofEdits.get(key)), own < place));
+        return isEarlier;
+    }
+
+    /** A row that an edit has completed or updated names no record. So this goes back through the log, until it has met each key. */
+    private Map<Key, Long> lastPlacesOf(Set<Key> wanted, Order order, ChangeRecords format) {
+        Map<Key, Long> places = new HashMap<>();
+        KeyReader keys = new KeyReader(
+                round.table().schema(), KeyReader.columnsOf(round.table().schema()));
+        LaneVector end = log.lanes().end();
+        for (long back = 0; places.size() < wanted.size(); back = 2 * back + FIRST_STEP_BACK) {
+            long read = back;
+            List<LaneRange> earlier = IntStream.range(0, end.size())
+                    .filter(lane -> end.get(lane) > read)
+                    .mapToObj(lane -> LaneRange.of(
+                            lane, Math.max(0, end.get(lane) - 2 * read - FIRST_STEP_BACK), end.get(lane) - read))
+                    .toList();
+            if (earlier.isEmpty()) {
+                break;
+            }
+            round.readPublished(earlier, format, records -> {
+                Batch batch = format.normalized(records);
+                for (int row = 0; row < batch.size(); row++) {
+                    if (format.op(records, row).givesRow()
+                            && keys.order(batch, row).tiesWith(order)
+                            && wanted.contains(keys.key(batch, row))
+                            && format.placeInSource(records, row) >= 0) {
+                        places.merge(keys.key(batch, row), format.placeInSource(records, row), Math::max);
                     }
                 }
             });
-        } catch (MissingDataException trimmedMeanwhile) {
-            // The other rows go by their lanes.
         }
-        return isEarlier;
+        return places;
+    }
+
+    private boolean leavesAnUnplacedRow(Order order, Set<Origin> placed) {
+        AtomicBoolean found = new AtomicBoolean();
+        states.forEachRow((key, row) -> {
+            if (row.order().tiesWith(order) && !placed.contains(row.origin()) && states.isRowOf(key, row)) {
+                found.set(true);
+            }
+        });
+        return found.get();
     }
 
     private static Key placeOf(Order truncation) {

@@ -9,7 +9,6 @@ import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMap;
-import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.NotedDelete;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
@@ -31,34 +30,42 @@ final class UnappliedDeletes {
     /**
      * @param record null if the log no longer has it
      * @param wasEdited whether a statement has killed the row that it was shown as
+     * @param mayHaveAnOrder whether it is a tombstone whose order is lost
      */
     private record Delete(
-            @Nullable NotedDelete noted, @Nullable Origin record, Order order, boolean wasEdited) {}
+            Key key,
+            @Nullable NotedDelete noted,
+            @Nullable Origin record,
+            Order order,
+            boolean wasEdited,
+            boolean mayHaveAnOrder) {}
 
     private final Stores stores;
     private final Table table;
+    private final DeleteNotes notes;
     private final Graves graves;
     private final DeadSet.Builder losers;
-
-    /** The last position of each lane from before the table was made plain, if that was noted. */
-    private final List<NotedDelete> keyedThrough;
+    private final Doubts doubts;
 
     /** Those that must be compared with each row of their key. */
     private final Map<Key, List<Delete>> open = new HashMap<>();
 
     private Map<Origin, Long> timestamps = Map.of();
 
-    /** It adds to the graves and the losers. */
-    UnappliedDeletes(Stores stores, Table table, Graves graves, DeadSet.Builder losers) {
+    /** It adds to the graves, the losers and the doubts. */
+    UnappliedDeletes(
+            Stores stores, Table table, DeleteNotes notes, Graves graves, DeadSet.Builder losers, Doubts doubts) {
         this.stores = stores;
         this.table = table;
+        this.notes = notes;
         this.graves = graves;
         this.losers = losers;
-        Map<Key, List<NotedDelete>> noted = PlainDeletes.of(stores, table);
-        this.keyedThrough = noted.getOrDefault(Mark.TABLE, List.of());
-        noted.remove(Mark.TABLE);
-        noted.forEach((key, deletes) ->
-                deletes.forEach(delete -> openOf(key).add(new Delete(delete, null, Order.NONE, false))));
+        this.doubts = doubts;
+        notes.deletes()
+                .forEach((key, deletes) -> deletes.forEach(delete -> {
+                    Optional<Order> order = delete.isARow() ? Optional.of(Order.NONE) : notes.orderOf(key, delete);
+                    openOf(key).add(new Delete(key, delete, null, order.orElse(Order.NONE), false, order.isEmpty()));
+                }));
     }
 
     /**
@@ -73,7 +80,7 @@ final class UnappliedDeletes {
             Optional<Delete> same = open.getOrDefault(key, List.of()).stream()
                     .filter(other -> other.noted != null && other.noted.isAt(at))
                     .findAny();
-            if (wasThereWhenKeyed(at) || (same.isEmpty() && dead.contains(at))) {
+            if (notes.wasThereWhenKeyed(at) || (same.isEmpty() && dead.contains(at))) {
                 return;
             }
             Version row = winners.get(key);
@@ -85,7 +92,13 @@ final class UnappliedDeletes {
                                             .isEmpty()))) {
                 openOf(key).removeIf(other -> other.noted != null && other.noted.isAt(at));
                 openOf(key)
-                        .add(new Delete(same.map(Delete::noted).orElse(null), at, delete.order(), dead.contains(at)));
+                        .add(new Delete(
+                                key,
+                                same.map(Delete::noted).orElse(null),
+                                at,
+                                delete.order(),
+                                dead.contains(at),
+                                false));
                 return;
             }
             bury(key, delete.order());
@@ -107,11 +120,13 @@ final class UnappliedDeletes {
             return spared.build();
         }
         Map<Key, List<Version>> rowsByKey = new HashMap<>();
+        open.keySet().forEach(key -> rowsByKey.put(key, new ArrayList<>(2)));
         LiveRows live = LiveRows.keysOf(stores, table);
         live.forAll(live.eachKey((key, row) -> {
-            if (open.containsKey(key)) {
-                synchronized (rowsByKey) {
-                    rowsByKey.computeIfAbsent(key, unseen -> new ArrayList<>(2)).add(row);
+            List<Version> rows = rowsByKey.get(key);
+            if (rows != null) {
+                synchronized (rows) {
+                    rows.add(row);
                 }
             }
         }));
@@ -123,13 +138,39 @@ final class UnappliedDeletes {
             deletes.forEach(delete -> bury(key, delete.order));
             rows.removeIf(row -> !counts.test(key, row));
             rows.sort(byAge.reversed());
-            Version survivor = survivorOf(rows, deletes);
+            Version survivor = soundSurvivorOf(rows, deletes);
             if (!rows.isEmpty() && !rows.get(0).equals(survivor)) {
                 losers.add(rows.get(0).origin());
                 Optional.ofNullable(survivor).ifPresent(row -> spared.add(row.origin()));
             }
         });
         return spared.build();
+    }
+
+    /** It passes over the rows that a publisher would have set aside, and notes the doubts. */
+    private @Nullable Version soundSurvivorOf(List<Version> highestFirst, List<Delete> deletes) {
+        List<Version> rows = new ArrayList<>(highestFirst);
+        Version survivor = survivorOf(rows, deletes);
+        Set<Version> replays = survivor == null ? Set.of() : perhapsReplays(rows, deletes);
+        while (survivor != null && replays.contains(survivor)) {
+            doubts.mayBeAReplay(survivor.origin());
+            rows.remove(survivor);
+            survivor = survivorOf(rows, deletes);
+        }
+        Version ifOlder = survivorOf(
+                rows, deletes.stream().filter(delete -> !delete.mayHaveAnOrder).toList());
+        if (ifOlder != null && !ifOlder.equals(survivor) && !replays.contains(ifOlder)) {
+            doubts.mayBeNewerThanItsTombstone(ifOlder.origin());
+        }
+        Origin stays = survivor == null ? null : survivor.origin();
+        if (stays != null
+                && !stays.source().equals(Edits.SOURCE)
+                && deletes.stream()
+                        .anyMatch(delete -> !delete.order.isKnown()
+                                && arrivedAfter(delete, stays).isEmpty())) {
+            doubts.mayBeDeleted(stays);
+        }
+        return survivor;
     }
 
     /** A row that ranks below a deleted one is older, unless it is known to have arrived after that delete. */
@@ -149,55 +190,88 @@ final class UnappliedDeletes {
         return null;
     }
 
+    private Set<Version> perhapsReplays(List<Version> rows, List<Delete> deletes) {
+        Retrial retrial = new Retrial();
+        for (Delete delete : deletes) {
+            if (delete.noted != null) {
+                retrial.delete(delete.noted.lane(), delete.noted.position(), delete.order);
+            }
+        }
+        for (Version row : rows) {
+            if (notes.wasThereWhenKeyed(row.origin())) {
+                retrial.beginWith(row);
+            } else if (notes.arrivedWhilePlain(row.origin())
+                    && deletes.stream().noneMatch(delete -> isShownAs(delete, row))) {
+                retrial.put(row);
+            }
+        }
+        return retrial.inDoubt();
+    }
+
     /** The row that a delete is shown as has its order. If a statement has deleted that row, and not only updated it, the delete is void. */
-    private static Stream<Delete> asShown(Delete delete, List<Version> rows) {
+    private Stream<Delete> asShown(Delete delete, List<Version> rows) {
         NotedDelete noted = delete.noted;
         if (delete.wasEdited) {
             return Stream.of(delete)
-                    .filter(same -> rows.size() > 1 && rows.stream().anyMatch(row -> isItsCopy(delete, row)));
+                    .filter(same -> rows.stream()
+                            .anyMatch(row -> isShownAs(delete, row) || (rows.size() > 1 && seemsItsCopy(delete, row))));
         }
         return noted == null || delete.record != null || !noted.isARow()
                 ? Stream.of(delete)
                 : rows.stream()
-                        .filter(row -> noted.isAt(row.origin()))
-                        .map(row -> new Delete(noted, null, row.order(), false));
+                        .filter(row -> isShownAs(delete, row))
+                        .map(row -> new Delete(delete.key, noted, null, row.order(), false, false));
     }
 
-    private static boolean isItsCopy(Delete delete, Version row) {
+    private boolean isShownAs(Delete delete, Version row) {
+        return delete.noted != null && delete.noted.isAt(notes.rootOf(delete.key, row.origin()));
+    }
+
+    /** For the statements of an earlier release, which noted nothing. */
+    private boolean seemsItsCopy(Delete delete, Version row) {
         return delete.wasEdited
                 && delete.order.isKnown()
                 && delete.order.tiesWith(row.order())
-                && row.origin().author() == Author.STATEMENT;
+                && row.origin().author() == Author.STATEMENT
+                && !notes.wasInserted(delete.key, row.origin())
+                && notes.rootOf(delete.key, row.origin()).equals(row.origin());
     }
 
-    /** A later row without an order may be new, so it stays. */
+    /** A later row without an order may be new, so it stays. So does one that a statement has inserted later, whatever its order. */
     private boolean takes(Delete delete, Version row) {
-        if (!row.order().isKnown()) {
-            return arrivedAfter(delete, row.origin()).orElse(delete.order.isKnown());
+        if (isShownAs(delete, row) || seemsItsCopy(delete, row)) {
+            return true;
         }
-        return (delete.order.isKnown() && !delete.order.tiesWith(row.order()))
+        Optional<Boolean> isLater = arrivedAfter(delete, row.origin());
+        if (notes.wasInserted(delete.key, row.origin()) && isLater.equals(Optional.of(false))) {
+            return false;
+        }
+        return (row.order().isKnown() && delete.order.isKnown() && !delete.order.tiesWith(row.order()))
                 ? delete.order.isAbove(row.order())
-                : isItsCopy(delete, row) || arrivedAfter(delete, row.origin()).orElse(delete.order.isKnown());
+                : isLater.orElse(delete.order.isKnown());
     }
 
-    /** It is empty if nothing tells. */
-    private Optional<Boolean> arrivedAfter(Delete delete, Origin row) {
-        if (wasThereWhenKeyed(row)) {
+    /** An updated row arrived with the one that it was made of. It is empty if nothing tells. */
+    private Optional<Boolean> arrivedAfter(Delete delete, Origin present) {
+        Origin row = notes.rootOf(delete.key, present);
+        NotedDelete noted = delete.noted;
+        if (notes.wasThereWhenKeyed(row)) {
             return Optional.of(true);
         }
-        if (delete.noted != null && (row.source().equals(Edits.SOURCE) || delete.noted.sharesALaneWith(row))) {
-            return Optional.of(delete.noted.follows(row));
+        if (noted != null && (row.source().equals(Edits.SOURCE) || noted.sharesALaneWith(row))) {
+            return Optional.of(noted.follows(row));
         }
-        Origin record = delete.record;
-        if (record == null) {
-            return Optional.empty();
-        }
-        Long ofDelete = timestamps.get(record);
-        Long ofRow = timestamps.get(row);
-        return LogDeletes.followsInALane(record, row)
-                .or(() -> ofDelete == null || ofRow == null || ofDelete.equals(ofRow)
-                        ? Optional.empty()
-                        : Optional.of(ofDelete > ofRow));
+        return Optional.ofNullable(delete.record)
+                .flatMap(record -> LogDeletes.followsInALane(record, row).or(() -> wasSentLater(record, row)))
+                .or(() -> noted == null ? Optional.empty() : notes.followsAcrossLanes(delete.key, noted, row));
+    }
+
+    private Optional<Boolean> wasSentLater(Origin one, Origin other) {
+        Long ofOne = timestamps.get(one);
+        Long ofOther = timestamps.get(other);
+        return ofOne == null || ofOther == null || ofOne.equals(ofOther)
+                ? Optional.empty()
+                : Optional.of(ofOne > ofOther);
     }
 
     /** The records of the keys that lie in several lanes. */
@@ -205,7 +279,7 @@ final class UnappliedDeletes {
         Set<Origin> records = new HashSet<>();
         rowsByKey.forEach((key, rows) -> {
             List<Origin> all = Stream.concat(
-                            rows.stream().map(Version::origin),
+                            rows.stream().map(row -> notes.rootOf(key, row.origin())),
                             openOf(key).stream().flatMap(delete -> Stream.ofNullable(delete.record)))
                     .filter(origin -> !origin.source().equals(Edits.SOURCE))
                     .toList();
@@ -214,10 +288,6 @@ final class UnappliedDeletes {
             }
         });
         return records;
-    }
-
-    private boolean wasThereWhenKeyed(Origin origin) {
-        return keyedThrough.stream().anyMatch(last -> last.follows(origin));
     }
 
     private List<Delete> openOf(Key key) {

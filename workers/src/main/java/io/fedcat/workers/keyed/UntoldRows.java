@@ -6,16 +6,12 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Author;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.stores.LogStore;
 import io.fedcat.stores.dead.DeadSet;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.KeyReader;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
-import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.ChangeRecords;
 import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Projection;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,32 +59,24 @@ final class UntoldRows {
         ChangeRecords format = round.format();
         KeyReader keys =
                 new KeyReader(round.table().schema(), round.table().schema().columns());
-        LogStore store = round.stores().log(round.table(), round.log());
         LaneVector end = round.log().lanes().end();
-        LaneVector floor = store.floor(end.size());
         List<LaneRange> published = IntStream.range(0, end.size())
-                .filter(lane -> floor.get(lane) < end.get(lane))
-                .mapToObj(lane -> LaneRange.of(lane, floor.get(lane), end.get(lane)))
+                .mapToObj(lane -> LaneRange.of(lane, 0, end.get(lane)))
                 .toList();
-        Projection columns = format.decoded().asking((lane, position, why, raw) -> true);
-        try {
-            ChangeRound.drain(BatchReader.concat(published, range -> store.batches(range, columns)), records -> {
-                Batch batch = format.normalized(records);
-                for (int row = 0; row < batch.size(); row++) {
-                    BitSet leftOut = format.leftOut(records, row);
-                    Version live = leftOut.isEmpty() ? null : index.liveRow(keys.key(batch, row));
-                    if (live != null
-                            && live.origin().author() == Author.STATEMENT
-                            && live.order().tiesWith(keys.order(batch, row))) {
-                        sent.put(
-                                live.origin(),
-                                new Part(leftOut, Fingerprints.digestOf(batch, row, column -> !leftOut.get(column))));
-                    }
+        round.readPublished(published, format, records -> {
+            Batch batch = format.normalized(records);
+            for (int row = 0; row < batch.size(); row++) {
+                BitSet leftOut = format.leftOut(records, row);
+                Version live = leftOut.isEmpty() ? null : index.liveRow(keys.key(batch, row));
+                if (live != null
+                        && live.origin().author() == Author.STATEMENT
+                        && live.order().tiesWith(keys.order(batch, row))) {
+                    sent.put(
+                            live.origin(),
+                            new Part(leftOut, Fingerprints.digestOf(batch, row, column -> !leftOut.get(column))));
                 }
-            });
-        } catch (MissingDataException trimmedMeanwhile) {
-            // The other rows stay in doubt.
-        }
+            }
+        });
         return sent;
     }
 }

@@ -70,7 +70,7 @@ public final class Publisher extends Worker {
 
     @Override
     public Optional<String> obstacle() {
-        return resolver.obstacle();
+        return resolver.obstacle().or(resolver::warning);
     }
 
     /** Whether the log has lately grown so fast that other processes should help. Any thread may ask. */

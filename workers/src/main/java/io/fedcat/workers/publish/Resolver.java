@@ -70,6 +70,7 @@ final class Resolver {
     private final StoppedLanes backlogs;
 
     private @Nullable KeyIndex index;
+    private volatile boolean hidesNulls;
 
     Resolver(WorkerContext context, Segments segments) {
         this.context = context;
@@ -82,12 +83,21 @@ final class Resolver {
         return stops.values().stream().map(Stop::advice).findFirst();
     }
 
+    /** What may be wrong with the rows, though no lane waits for it. Any thread may ask. */
+    Optional<String> warning() {
+        return Optional.of(
+                        "a snapshot's rows may show a column's default for a null, since the converter writes the default for both. "
+                                + ChangeRecords.TO_SHOW_NULLS)
+                .filter(advice -> hidesNulls);
+    }
+
     /** For a table that is no longer keyed, or no longer published here. */
     void forget() {
         if (index != null) {
             index.close();
         }
         index = null;
+        hidesNulls = false;
         stops.clear();
         backlogs.close();
     }
@@ -202,6 +212,7 @@ final class Resolver {
                     : List.of(edit, publish, attempt.screening.edit(table, setAside));
             Optional<Problem> refusal = editing.commit(turn, all, Step.PUBLISHED, positions(grown), what);
             if (refusal.isEmpty()) {
+                hidesNulls = resolution.hidesNulls().orElse(hidesNulls);
                 keys.apply(resolution, edit);
             }
             return refusal;

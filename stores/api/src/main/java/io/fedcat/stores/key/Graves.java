@@ -67,7 +67,7 @@ public final class Graves {
         }
     }
 
-    /** Keeps as many graves as the table remembers, and as many marks. */
+    /** Keeps as many graves as the table remembers, and as many marks. Those under {@link Mark#TABLE} itself always stay. */
     public void keepNewest() {
         if (size() <= remembered) {
             return;
@@ -76,7 +76,8 @@ public final class Graves {
         int marks = 0;
         int first = length;
         for (int at = length - width; at >= 0; at -= width) {
-            if ((graveAt(numbers, at, width).kind() == Grave.Kind.MARK ? marks++ : graves++) < remembered) {
+            if (Mark.TABLE.equals(new Key(numbers[at], numbers[at + 1]))
+                    || (graveAt(numbers, at, width).kind() == Grave.Kind.MARK ? marks++ : graves++) < remembered) {
                 first -= width;
                 System.arraycopy(numbers, at, numbers, first, width);
             }

@@ -42,10 +42,30 @@ public enum Mark {
     UPPER_DIGITS(19),
     /** By its order, a truncation's place in PostgreSQL's log, under the key {@link #TABLE}. */
     TRUNCATED_AT(20),
-    /** The origin of the row that a transaction's last insert displaced. */
+    /** By its place among them, the origin of each row that a transaction has displaced and not yet deleted. */
     DISPLACED_FROM(21),
     /** By a stopped lane, it precedes its marks {@link #PASSED_AT}. While it is remembered, so are they. */
-    FIRST_PASSED(22);
+    FIRST_PASSED(22),
+    /** By its origin, the values of a row in {@link #DISPLACED_FROM}. */
+    DISPLACED_VALUES(23),
+    /** Under the number of its origin, a dead row that the transaction may give back to its key. */
+    HELD(24),
+    /** Under a lane's number, its last transaction that has {@link #HELD} a row. */
+    HOLDING(25),
+    /** Likewise, the first whose holds still count. */
+    HELD_FROM(26),
+    /** Under a column's id, how far the source had been published when it was added. */
+    ADDED_AFTER(27),
+    /** As {@link #LONG_IN_OLD_KEY}, for an array that only a wide row stores apart. */
+    SHORT_IN_OLD_KEY(28),
+    /** Of a plain table: by column and place, what a tombstone has in a header, its timestamp or its own key. */
+    ORDER_OF_A_TOMBSTONE(29),
+    /** Of a plain table: a record that was sent before a delete of the same round, but to another lane. */
+    BEFORE_A_DELETE(30),
+    /** Of a plain table: by lane, where a round with deletes began and ended. */
+    ROUND(31),
+    /** Of a plain table: by its position, the row that a statement's row of a deleted key replaced, if any. */
+    WRITTEN_FROM(32);
 
     public static final Key TABLE = new Key(0, 0);
 
@@ -55,6 +75,16 @@ public enum Mark {
 
     Mark(int number) {
         this.number = number;
+    }
+
+    /** A fact about a number, which a reader of all marks can get back as the key's lower half. */
+    public Key of(long about) {
+        return of(new Key(0, about));
+    }
+
+    /** Whether {@link #of(long)} gave it. */
+    public boolean has(Key marked) {
+        return marked.high() == number * SPREAD;
     }
 
     public Key of(Key key) {

@@ -13,8 +13,8 @@ public final class Order implements Comparable<Order> {
         this.values = values;
     }
 
-    public static Order of(long value) {
-        return new Order(new long[] {value});
+    public static Order of(long... values) {
+        return new Order(values.clone());
     }
 
     static Order read(long[] from, int at, int columns) {
@@ -28,6 +28,10 @@ public final class Order implements Comparable<Order> {
     /** It is 0 for {@link #NONE}. */
     public long first() {
         return isKnown() ? values[0] : 0;
+    }
+
+    public long at(int column) {
+        return values[column];
     }
 
     public boolean isAbove(Order other) {

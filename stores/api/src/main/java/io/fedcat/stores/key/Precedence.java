@@ -74,8 +74,13 @@ public final class Precedence {
         return waited ? Verdict.WINS : Verdict.OUTDATED;
     }
 
-    /** The grave that a winning delete leaves, if it is a new one. One without an order leaves none, since its replay would bury a later row. */
-    public static @Nullable Grave graveOf(Change delete, Order ofLastRow, @Nullable Grave grave) {
+    /**
+     * The grave that a winning delete leaves, if it is a new one. One without an order leaves none, since its replay would bury a later row.
+     *
+     * @param taken the highest order that such deletes have taken from the key
+     */
+    public static @Nullable Grave graveOf(Change delete, @Nullable Version row, Order taken, @Nullable Grave grave) {
+        Order ofLastRow = row == null || taken.tiesWith(delete.order) ? taken : row.order();
         boolean closes = delete.order.isKnown() && ofLastRow.tiesWith(delete.order);
         boolean isNew = delete.order.isAbove(grave == null ? Order.NONE : grave.order());
         if (closes

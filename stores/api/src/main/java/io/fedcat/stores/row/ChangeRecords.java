@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * columns than were asked for: the {@code op}, and whatever else a resolver needs. It is safe for any number of threads.
  */
 public final class ChangeRecords {
+    public static final String TO_SHOW_NULLS =
+            "Give the connector value.converter.replace.null.with.default=false, or for Avro"
+                    + " value.converter.ignore.default.for.nullables=true, and have it send the table again";
+
     /** A log without tombstones takes a record with the key and {@code "fedcat:op": "d"} for one. */
     private static final String PLAIN_OP = "fedcat:op";
 
@@ -45,6 +49,9 @@ public final class ChangeRecords {
 
     private static final Pattern OWN_PLACE = Pattern.compile("\"(\\d{1,18})\"]");
 
+    /** The default of {@link StatedFields#SNAPSHOT}, in JSON. */
+    private static final String NO_SNAPSHOT = "\"false\"";
+
     /** Stands for the op of a tombstone. */
     private static final Object TOMBSTONE = new Object();
 
@@ -54,6 +61,7 @@ public final class ChangeRecords {
     private final Source log;
     private final boolean isDebezium;
     private final boolean isByLsn;
+    private final boolean isBySource;
     private final boolean resolves;
     private final List<Column> wanted;
     private final List<Column> columns;
@@ -103,6 +111,7 @@ public final class ChangeRecords {
                 .filter(place ->
                         isDebezium && pathInEnvelope(wantedFields.get(place)).startsWith(SOURCE))
                 .toArray();
+        this.isBySource = positionPlaces.length > 0 && positionPlaces[0] == orderPlaces[0];
         this.isByLsn = isDebezium
                 && orderPlaces.length == 1
                 && pathInEnvelope(fields.get(orderPlaces[0])).equals(SOURCE + "lsn");
@@ -167,10 +176,20 @@ public final class ChangeRecords {
         return isByLsn;
     }
 
+    /** Whether the order begins with a field of {@code source}, and so rises from one key's change to another's. */
+    public boolean isBySource() {
+        return isBySource;
+    }
+
+    /** Whether a column is a field of the source's row, and neither of the key nor of the order. */
+    public boolean isOfTheRow(int place) {
+        return Arrays.binarySearch(otherPlaces, place) >= 0
+                && pathInEnvelope(fields.get(place)).startsWith(AFTER);
+    }
+
     /** Whether each column but those of the key and the order is a field of the source's row. */
     public boolean readsOnlyTheRow() {
-        return IntStream.of(otherPlaces)
-                .allMatch(place -> pathInEnvelope(fields.get(place)).startsWith(AFTER));
+        return IntStream.of(otherPlaces).allMatch(this::isOfTheRow);
     }
 
     /** A place in PostgreSQL's log that the record's transaction committed after. No two transactions have the same. */
@@ -232,7 +251,7 @@ public final class ChangeRecords {
     public StatedFields statedBy(StatedFields.Written schema) {
         return new StatedFields(
                 IntStream.of(otherPlaces)
-                        .filter(place -> pathInEnvelope(fields.get(place)).startsWith(AFTER))
+                        .filter(this::isOfTheRow)
                         .boxed()
                         .collect(Collectors.toMap(place -> place, place -> pathInEnvelope(fields.get(place)))),
                 schema);
@@ -253,17 +272,25 @@ public final class ChangeRecords {
         values[scalarsPlace] = stated.scalars();
         values[withoutDefaultsPlace] = stated.withoutDefaults();
         Object snapshot = values[snapshotPlace] instanceof Encoded json ? json.value() : values[snapshotPlace];
-        if (stated.hasDefaults() && "\"false\"".equals(snapshot)) {
+        if (!stated.hasDefaults()) {
+            values[snapshotPlace] = null;
+        } else if (NO_SNAPSHOT.equals(snapshot)) {
             stated.perhapsNull(defaults.get()).findFirst().ifPresent(place -> {
                 throw decoded.misfit(
                         lane,
                         position,
-                        ("expected to tell whether '%s' is null or has its default; found that the converter writes the default for both."
-                                        + " Give the connector value.converter.replace.null.with.default=false, or for Avro"
-                                        + " value.converter.ignore.default.for.nullables=true, and have it send the table again")
-                                .formatted(wanted.get(place).name()));
+                        "expected to tell whether '%s' is null or has its default; found that the converter writes the default for both. %s"
+                                .formatted(wanted.get(place).name(), TO_SHOW_NULLS));
             });
         }
+    }
+
+    /** Whether a streamed change shows that its converter writes defaults for nulls, and that one of the table's columns has one. */
+    public boolean hidesNulls(Batch records, int row) {
+        return heedsSchemas()
+                && !records.column(snapshotPlace).isNull(row)
+                && !records.column(scalarsPlace).isNull(row)
+                && NO_SNAPSHOT.equals(records.column(snapshotPlace).get(row));
     }
 
     /** Whether it is a change of PostgreSQL's that came without its earlier row, and so without the long values that it kept. */

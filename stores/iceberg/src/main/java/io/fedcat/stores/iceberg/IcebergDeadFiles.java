@@ -33,7 +33,7 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .oID-ID.COUNT.crc32c-SUM.graves}, with the ids of their order's columns from format level 14 on. The catalog holds only their names. No row is known to be alive without them, so each has a twin, {@code twins/NAME.twin}, unless an earlier release wrote it. */
+/** Dead files lie among the metadata, as {@code tTOKEN-RANDOM.crc32c-SUM.dead}. Those of graves end in {@code .oID-ID.COUNT.crc32c-SUM.graves}, with the ids of their order's columns unless an earlier release wrote them at format level 13. The catalog holds only their names. No row is known to be alive without them, so each has a twin, {@code twins/NAME.twin}, unless an earlier release wrote it. */
 record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer admit) implements DeadFiles {
     private static final String ENDING = ".dead";
     static final String TWIN = ".twin";
@@ -75,11 +75,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
         String order = orderBy.equals(NotedDelete.ORDER_BY) && !level.has(FormatLevel.LEVEL_15)
                 ? DeadFile.NOTED_AT_LEVEL_14
                 : orderBy.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", ""));
-        String name = write(
-                token,
-                (inFirstFormat ? "" : order) + "." + graves.size(),
-                out -> graves.write(out, inFirstFormat),
-                GRAVES);
+        String name = write(token, order + "." + graves.size(), out -> graves.write(out, inFirstFormat), GRAVES);
         read(new DeadFile(name, 0));
         return name;
     }

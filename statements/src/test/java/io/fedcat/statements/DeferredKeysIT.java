@@ -1,0 +1,141 @@
+package io.fedcat.statements;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One transaction changes rows under a deferrable key, in many ways at once. The table must end as PostgreSQL's does. */
+class DeferredKeysIT extends KeyedTables {
+    private static final int HISTORIES = 1500;
+    private static final int STEPS = 7;
+    private static final int KEYS = 4;
+
+    /** Others have committed since the transaction made its changes. */
+    private static final int COMMITTED_AFTER = 1_000_000;
+
+    private record SourceRow(int id, String status) {}
+
+    /** Each history has keys of its own. */
+    private record History(List<SourceRow> first, List<List<String>> steps, List<SourceRow> last) {}
+
+    /** @param publishes has a bit for each step after which there is one */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 0b111111, 0b010101, 0b101010, 0b000100})
+    void theTableEndsAsItsSourceAndNoReplayChangesIt(int publishes) {
+        create(DEBEZIUM);
+        Random random = new Random(publishes);
+        List<History> histories = IntStream.range(0, HISTORIES)
+                .mapToObj(number -> historyOf(number, random))
+                .toList();
+        send(histories.stream()
+                .flatMap(history -> history.first.stream())
+                .map(row -> envelope("c", row.id, 1, row.status))
+                .toArray(String[]::new));
+        for (int replay = 0; replay < 2; replay++) {
+            for (int step = 0; step < STEPS; step++) {
+                int now = step;
+                append(
+                        0,
+                        histories.stream()
+                                .flatMap(history -> history.steps.get(now).stream())
+                                .toList());
+                if ((publishes >> step & 1) == 1) {
+                    send();
+                    moveAndFold();
+                }
+            }
+            send();
+            Map<Integer, List<String>> shown = rows().stream()
+                    .collect(Collectors.groupingBy(row -> Integer.parseInt(row.split(":", 2)[0]) / KEYS));
+            for (int number = 0; number < HISTORIES; number++) {
+                History history = histories.get(number);
+                assertThat(shown.getOrDefault(number, List.of()))
+                        .as("%s", history)
+                        .containsExactlyInAnyOrderElementsOf(history.last.stream()
+                                .map(row -> row.id + ":" + row.status)
+                                .toList());
+            }
+        }
+        assertVerified();
+    }
+
+    @Test
+    void aRewriteLeavesADisplacedRowOnlyUntilTheNextTransaction() {
+        create(DEBEZIUM);
+        send(envelope("c", 1, 1, "missed"));
+        send(committedAfter(5, envelope("c", 1, 10, "new")));
+        moveAndFold();
+        assertThat(storedRows()).isEqualTo(2);
+
+        send(committedAfter(15, envelope("c", 2, 20, "next")));
+        moveAndFold();
+        assertThat(storedRows()).isEqualTo(2);
+        assertThat(rows()).containsExactly("1:new", "2:next");
+    }
+
+    private long storedRows() {
+        try (Stream<Split> files = TableScan.of(table()).splits(stores)) {
+            return files.mapToLong(Split::mostRows).sum();
+        }
+    }
+
+    private static History historyOf(int number, Random random) {
+        while (true) {
+            List<SourceRow> first = IntStream.range(0, KEYS - 1)
+                    .mapToObj(key -> new SourceRow(number * KEYS + key, number % 4 == 0 ? "v" + key / 2 : "v" + key))
+                    .toList();
+            List<SourceRow> rows = new ArrayList<>(first);
+            List<List<String>> steps = IntStream.range(0, STEPS)
+                    .mapToObj(step -> change(rows, number * KEYS + random.nextInt(KEYS), 10 + step, random))
+                    .toList();
+            if (rows.stream().map(SourceRow::id).distinct().count() == rows.size()) {
+                return new History(first, steps, rows);
+            }
+        }
+    }
+
+    /** Changes one of the rows, and gives its records. */
+    private static List<String> change(List<SourceRow> rows, int id, int lsn, Random random) {
+        int kind = random.nextInt(10);
+        if (kind == 0 || rows.isEmpty()) {
+            SourceRow inserted = new SourceRow(id, "v" + lsn);
+            rows.add(inserted);
+            return List.of(recordOf("c", lsn, null, inserted, "none"));
+        }
+        SourceRow old = rows.remove(random.nextInt(rows.size()));
+        if (kind == 1) {
+            return List.of(recordOf("d", lsn, old, null, "none"));
+        }
+        SourceRow next = kind == 2 || id == old.id ? new SourceRow(old.id, "v" + lsn) : new SourceRow(id, old.status);
+        rows.add(next);
+        return next.id == old.id
+                ? List.of(recordOf("u", lsn, old, next, "none"))
+                : List.of(recordOf("d", lsn, old, null, "newkey"), recordOf("c", lsn, null, next, "oldkey"));
+    }
+
+    /** A local log has no headers, but reads a key that is named as the field is. */
+    private static String recordOf(
+            String op, int lsn, @Nullable SourceRow before, @Nullable SourceRow after, String header) {
+        return committedAfter(
+                COMMITTED_AFTER,
+                "{'record_header(__debezium.%s)':'AA==','before':%s,'after':%s,'source':{'lsn':%s},'op':'%s'}"
+                        .formatted(header, jsonOf(before), jsonOf(after), lsn, op)
+                        .replace('\'', '"'));
+    }
+
+    private static String jsonOf(@Nullable SourceRow row) {
+        return row == null ? "null" : "{'id':%s,'status':'%s'}".formatted(row.id, row.status);
+    }
+}

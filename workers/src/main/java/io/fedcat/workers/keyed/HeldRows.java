@@ -1,0 +1,115 @@
+package io.fedcat.workers.keyed;
+
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.model.table.Edits;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.key.Grave;
+import io.fedcat.stores.key.GraveFiles;
+import io.fedcat.stores.key.Mark;
+import io.fedcat.stores.key.Order;
+import io.fedcat.stores.row.ChangeRecords;
+import io.fedcat.stores.row.Origin;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The dead rows that a transaction may still {@linkplain DisplacedRows give back} to their keys. Publishers mark them, so that folders
+ * leave them in their files until that transaction's lane has gone on to a later one.
+ */
+public final class HeldRows {
+    /** In the number for an origin, the lane lies below this bit, and the position above it. */
+    private static final long OF_AN_EDIT = 1 << 20;
+
+    /** In place of one more than the lane of a row's transaction. */
+    private static final int RELEASED = 0;
+
+    private final KeyStates states;
+
+    /** The latest transaction of each lane in this round. */
+    private final Map<Integer, Order> latest = new HashMap<>();
+
+    HeldRows(KeyStates states) {
+        this.states = states;
+    }
+
+    /** It reads all the graves of a table that may have any. */
+    public static DeadSet of(Stores stores, Table table) {
+        DeadSet.Builder held = new DeadSet.Builder();
+        table.sources().stream()
+                .filter(log -> log.kind() == SourceKind.LOG
+                        && table.schema().recordFormat() == Upsert.Format.DEBEZIUM
+                        && ChangeRecords.ofKeys(table, log).isByLsn())
+                .forEach(log -> numbersIn(GraveFiles.of(stores, table))
+                        .forEach(number -> held.add(originOf(log.name(), number))));
+        return held.build();
+    }
+
+    static long numberOf(Origin row) {
+        return row.position() * 2 * OF_AN_EDIT + (row.source().equals(Edits.SOURCE) ? OF_AN_EDIT : 0) + row.lane();
+    }
+
+    static Origin originOf(String log, long number) {
+        return new Origin(
+                (number & OF_AN_EDIT) == 0 ? log : Edits.SOURCE,
+                (int) (number % OF_AN_EDIT),
+                number / (2 * OF_AN_EDIT));
+    }
+
+    /** For each record. */
+    void met(int lane, Order transaction) {
+        if (transaction.isAbove(latest.getOrDefault(lane, Order.NONE))) {
+            latest.put(lane, transaction);
+        }
+    }
+
+    /** Call it after all records. */
+    void hold(Origin row, Order transaction, int lane) {
+        if (transaction.tiesWith(latest.getOrDefault(lane, Order.NONE))) {
+            states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, lane + 1));
+            states.mark(Mark.HOLDING.of(lane), transaction);
+        }
+    }
+
+    void release(Origin row, Order transaction) {
+        states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, RELEASED));
+    }
+
+    /** Ends the holds of earlier transactions. */
+    void finish() {
+        latest.forEach((lane, transaction) -> {
+            Order heldFrom = states.markOf(Mark.HELD_FROM.of(lane)).orElse(Order.NONE);
+            if (states.markOf(Mark.HOLDING.of(lane))
+                            .filter(last -> !heldFrom.isAbove(last))
+                            .isPresent()
+                    && transaction.isAbove(heldFrom)) {
+                states.mark(Mark.HELD_FROM.of(lane), transaction);
+            }
+        });
+    }
+
+    private static List<Long> numbersIn(GraveFiles files) {
+        Map<Long, Grave> holds = new HashMap<>();
+        Map<Long, Order> heldFrom = new HashMap<>();
+        try {
+            files.inForce()
+                    .forEach(file -> files.read(file, (key, grave) -> {
+                        if (Mark.HELD.has(key)) {
+                            holds.put(key.low(), grave);
+                        } else if (Mark.HELD_FROM.has(key)) {
+                            heldFrom.put(key.low(), grave.order());
+                        }
+                    }));
+        } catch (MissingDataException publishersReportIt) {
+            return List.of();
+        }
+        holds.values()
+                .removeIf(hold -> hold.lane() == RELEASED
+                        || heldFrom.getOrDefault(hold.lane() - 1L, Order.NONE).isAbove(hold.order()));
+        return List.copyOf(holds.keySet());
+    }
+}
