@@ -1,10 +1,8 @@
 package io.fedcat.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
-import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.audit.Backlogs;
@@ -22,6 +20,7 @@ import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.monitor.NodeMonitor;
+import io.fedcat.server.peer.Introductions;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Relay;
@@ -48,7 +47,6 @@ import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskProbe;
 import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.GenerationStore;
-import io.fedcat.server.tls.ReloadingValue;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.LeaderServices;
 import io.fedcat.server.write.LevelSupport;
@@ -56,7 +54,6 @@ import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,11 +84,15 @@ final class Server {
         this.api = api;
     }
 
-    static Server start(NodeConfig config, Path configFile) throws IOException {
+    static Server start(ConfigFile configFile) throws IOException {
+        NodeConfig config = configFile.atStart();
+        // Only with security do the peers and replicas in the file say whom a running node trusts.
+        Supplier<NodeConfig> followed = config.security() == null ? () -> config : configFile.follow();
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
-        RejoinGate gate = new RejoinGate(
-                Witness.at(config.witnessFile(), config.member()), GenerationStore.in(directory.subdirectory("gate")));
+        Path gateDirectory = directory.subdirectory("gate");
+        RejoinGate gate =
+                new RejoinGate(Witness.at(config.witnessFile(), config.member()), GenerationStore.in(gateDirectory));
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
@@ -112,7 +113,7 @@ final class Server {
         VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
         NodeDirectory nodeDirectory =
-                NodeDirectory.ofVoter(config, peers, disk::voters, TrustedReplicas.of(config, configFile));
+                NodeDirectory.ofVoter(config, peers, disk::voters, TrustedReplicas.of(config, followed));
         ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, nodeDirectory);
         LeaderFailureDetector failureDetector =
                 new LeaderFailureDetector(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
@@ -130,8 +131,11 @@ final class Server {
                 backlogs::gapNanos);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
-        VotersOnly votersOnly =
-                new VotersOnly(config, configuredPeers(config, configFile), peers, disk::voters, raft::beingAdded);
+        Optional<Introductions> introductions = Optional.ofNullable(security)
+                .map(secured -> new Introductions(
+                        config, secured.material()::get, peers, disk::view, gateDirectory.resolve("introductions")));
+        VotersOnly votersOnly = new VotersOnly(
+                config, () -> followed.get().peers(), peers, disk, raft::beingAdded, introductions.orElse(null));
         LevelSupport levels = new LevelSupport(
                 config.member(), peers, () -> Stream.concat(nodeDirectory.participants(), raft.beingAdded().stream()));
         Forwarder forwarder = new Forwarder(
@@ -141,7 +145,15 @@ final class Server {
                 levels,
                 new LeaderServices(
                         proposer,
-                        new Membership(configFile, raft, proposer, recovery, levels),
+                        new Membership(
+                                configFile,
+                                raft,
+                                proposer,
+                                recovery,
+                                levels,
+                                newcomer -> introductions
+                                        .<CompletableFuture<?>>map(signer -> signer.welcome(newcomer))
+                                        .orElse(CompletableFuture.completedFuture(null))),
                         confirmedCatalog(peers, barrier),
                         callers));
         BooleanSupplier behind = () -> backlog.getAsLong() > FAR_BEHIND_ENTRIES;
@@ -183,6 +195,7 @@ final class Server {
                 entry(MessageType.HEALTH, health::answer),
                 entry(MessageType.RELAY, new Relay(peers, disk::voters)::answer)));
         recovery.start();
+        introductions.ifPresent(Introductions::start);
         auditor.start();
         failureDetector.start();
         DiskProbe.start(Path.of(config.dataDir()), disk.health());
@@ -223,16 +236,6 @@ final class Server {
                 disk.term(),
                 disk.position());
         return new Server(directory, raft, api);
-    }
-
-    /** With security, only its file can tell a node of a voter that joined while it was cut off. So the file is followed. */
-    private static Supplier<List<Member>> configuredPeers(NodeConfig config, Path configFile) throws IOException {
-        if (config.security() == null) {
-            return config::peers;
-        }
-        return ReloadingValue.from(
-                List.of(configFile.toString()),
-                contents -> ConfigFile.parse(contents.get(0).getBytes(UTF_8)).peers())::get;
     }
 
     private static Supplier<CompletableFuture<Catalog>> confirmedCatalog(Peers peers, ReadBarrier barrier) {

@@ -51,7 +51,9 @@ public final class ServerMain {
         ExposureCheck.check(config);
         Runnable leave;
         try {
-            leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
+            leave = config.replica()
+                    ? ReadReplica.start(config)::leave
+                    : Server.start(new ConfigFile(configFile, config))::leave;
         } catch (DamagedDataException damaged) {
             throw Halt.because(String.valueOf(damaged.getMessage()), null);
         }

@@ -181,6 +181,14 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Gives a file these contents durably, or leaves it as it was. */
+    public static void replace(Path file, byte[] contents) throws IOException {
+        Path draft = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), contents);
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(file.resolveSibling(""));
+    }
+
     @Override
     public void close() throws IOException {
         lock.close();

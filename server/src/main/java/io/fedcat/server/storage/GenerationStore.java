@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -109,10 +108,7 @@ public final class GenerationStore {
         byte[] bytes = Arrays.copyOf(table, table.length + Integer.BYTES);
         ByteBuffer.wrap(bytes).putInt(table.length, checksum(bytes, table.length));
         try {
-            Path draft = Files.write(file.resolveSibling(FILE + ".tmp"), bytes);
-            DataDirectory.sync(draft);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            DataDirectory.sync(file.resolveSibling(""));
+            DataDirectory.replace(file, bytes);
         } catch (IOException e) {
             throw Halt.because(file + " cannot be written", e);
         }

@@ -26,16 +26,22 @@ import javax.net.ssl.X509TrustManager;
 public final class Pem {
     private static final Pattern PKCS_8 = Pattern.compile("BEGIN PRIVATE KEY-----([^-]+)-----END");
 
+    /** The name under which {@link #keysOf} keeps the key. */
+    static final String ALIAS = "node";
+
     private static final char[] NO_PASSWORD = {};
 
     private Pem() {}
 
     /** At least one. */
     public static List<X509Certificate> certificates(String pem) throws CertificateException {
+        return certificates(pem.getBytes(UTF_8));
+    }
+
+    /** Likewise, from PEM or DER. */
+    static List<X509Certificate> certificates(byte[] encoded) throws CertificateException {
         List<X509Certificate> all =
-                CertificateFactory.getInstance("X.509")
-                        .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
-                        .stream()
+                CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(encoded)).stream()
                         .map(X509Certificate.class::cast)
                         .toList();
         if (all.isEmpty()) {
@@ -54,7 +60,7 @@ public final class Pem {
         PrivateKey key = KeyFactory.getInstance(algorithm)
                 .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body.group(1))));
 
-        Signature signature = Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        Signature signature = signatureOf(certificate);
         signature.initSign(key);
         byte[] signed = signature.sign();
         signature.initVerify(certificate.getPublicKey());
@@ -63,6 +69,11 @@ public final class Pem {
                     "expected the private key of " + certificate.getSubjectX500Principal() + "; found another");
         }
         return key;
+    }
+
+    static Signature signatureOf(X509Certificate certificate) throws GeneralSecurityException {
+        return Signature.getInstance(
+                certificate.getPublicKey().getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
     }
 
     public static X509TrustManager trustIn(String pem) throws GeneralSecurityException, IOException {
@@ -78,7 +89,7 @@ public final class Pem {
     public static KeyManagerFactory keysOf(X509Certificate[] chain, String keyPem)
             throws GeneralSecurityException, IOException {
         KeyStore store = emptyStore();
-        store.setKeyEntry("node", keyOf(chain[0], keyPem), NO_PASSWORD, chain);
+        store.setKeyEntry(ALIAS, keyOf(chain[0], keyPem), NO_PASSWORD, chain);
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(store, NO_PASSWORD);
         return keys;

@@ -2,7 +2,12 @@ package io.fedcat.server.tls;
 
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.SecurityConfig;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.CatalogException;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -11,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
 /** What a node's TLS is made of at one moment. */
@@ -30,6 +36,38 @@ public record TlsMaterial(KeyManagerFactory own, X509TrustManager authority, Ins
                     material.requireNode(chain, self);
                     return material;
                 });
+    }
+
+    /** This node's certificates, and its signature of the text. */
+    public byte[] seal(byte[] text) throws GeneralSecurityException {
+        X509KeyManager keys = (X509KeyManager) own.getKeyManagers()[0];
+        X509Certificate[] chain = keys.getCertificateChain(Pem.ALIAS);
+        Signature signature = Pem.signatureOf(chain[0]);
+        signature.initSign(keys.getPrivateKey(Pem.ALIAS));
+        signature.update(text);
+        ByteWriter certificates = new ByteWriter();
+        for (X509Certificate each : chain) {
+            certificates.raw(each.getEncoded());
+        }
+        return new ByteWriter()
+                .bytes(certificates.toArray())
+                .bytes(signature.sign())
+                .toArray();
+    }
+
+    /** Whether that node has made this {@link #seal} of the text, with a certificate that is still good. */
+    public boolean isSealedBy(String nodeUri, byte[] text, byte[] seal) {
+        try {
+            ByteReader in = new ByteReader(seal);
+            List<X509Certificate> chain = Pem.certificates(in.bytes());
+            requireNode(chain.toArray(Certificate[]::new), nodeUri);
+            Signature signature = Pem.signatureOf(chain.get(0));
+            signature.initVerify(chain.get(0).getPublicKey());
+            signature.update(text);
+            return signature.verify(in.bytes());
+        } catch (GeneralSecurityException | CatalogException forged) {
+            return false;
+        }
     }
 
     /** Being signed is not enough: an authority may also serve other clusters, or a whole company. */

@@ -12,11 +12,11 @@ import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.state.Leadership;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,16 +27,25 @@ public final class Membership {
 
     private static final long RETRY_PAUSE_MS = 200;
 
-    private final Path configFile;
+    private final ConfigFile configFile;
     private final RaftNode raft;
     private final Proposer proposer;
     private final Recovery recovery;
     private final LevelSupport levels;
+    private final Function<Member, CompletableFuture<?>> welcome;
 
     /** The voters whose change has passed its last check, or is about to take it. */
     private final List<Member> underWay = new CopyOnWriteArrayList<>();
 
-    public Membership(Path configFile, RaftNode raft, Proposer proposer, Recovery recovery, LevelSupport levels) {
+    /** @param welcome gives a new voter its proof that it is one, before the next change can remove those who know it */
+    public Membership(
+            ConfigFile configFile,
+            RaftNode raft,
+            Proposer proposer,
+            Recovery recovery,
+            LevelSupport levels,
+            Function<Member, CompletableFuture<?>> welcome) {
+        this.welcome = welcome;
         this.levels = levels;
         this.configFile = configFile;
         this.raft = raft;
@@ -70,7 +79,9 @@ public final class Membership {
             }
             if (voters.contains(newcomer)) {
                 // The next change may rely on this voter, which stands for election only once its own log names it.
-                return recovery.awaitClearedVoter(newcomer).thenApply(unused -> voters);
+                return recovery.awaitClearedVoter(newcomer)
+                        .thenCompose(unused -> welcome.apply(newcomer))
+                        .thenApply(unused -> voters);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw ErrorCode.BAD_MEMBERSHIP.exception(
@@ -148,13 +159,16 @@ public final class Membership {
     /** Only its configuration can tell a node that was restored to the days when it was alone that it no longer is. */
     private void requireConfigured(List<Member> newVoters) {
         try {
-            if (!ConfigFile.read(configFile).peers().containsAll(newVoters)) {
+            if (!configFile.readAgain().peers().containsAll(newVoters)) {
                 throw ErrorCode.BAD_MEMBERSHIP.exception(
-                        "expected %s among the peers in the only voter's %s; found it missing. Add it there first; no restart is needed.",
-                        newVoters, configFile);
+                        "expected %s among the peers in the only voter's %s; found it missing. Add it there first; %s.",
+                        newVoters,
+                        configFile.path(),
+                        configFile.isPipe() ? "a pipe is read only at a restart" : "no restart is needed");
             }
         } catch (IOException e) {
-            throw ErrorCode.BAD_MEMBERSHIP.exception("expected to read the leader's %s; found %s", configFile, e);
+            throw ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected to read the leader's %s; found %s", configFile.path(), e);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
+import io.fedcat.server.storage.DiskState;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -26,9 +27,9 @@ class VotersOnlyTest implements Network {
     private final EventLoop loop = new DefaultEventLoop();
     private final List<Member> peersOfC = new CopyOnWriteArrayList<>();
     private final VotersOnly atB =
-            new VotersOnly(CONFIG, List::of, this, () -> List.of(member("b"), member("c"), member("d")), List::of);
+            new VotersOnly(CONFIG, List::of, this, diskOf(member("b"), member("c"), member("d")), List::of, null);
     private final Peers.Handler atC = new VotersOnly(
-                    CONFIG, () -> peersOfC, this, () -> List.of(member("a"), member("b"), member("c")), List::of)
+                    CONFIG, () -> peersOfC, this, diskOf(member("a"), member("b"), member("c")), List::of, null)
             .guard((from, request) -> CompletableFuture.completedFuture(request));
 
     @AfterEach
@@ -70,6 +71,10 @@ class VotersOnlyTest implements Network {
         return peer.name().equals("b")
                 ? atB.answer(CONFIG.member(), request)
                 : CompletableFuture.failedFuture(new IOException("it is gone"));
+    }
+
+    private static DiskState diskOf(Member... voters) {
+        return new DiskState(List.of(voters), (term, position) -> {});
     }
 
     private static Member member(String name) {

@@ -19,6 +19,7 @@ import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.rejoin.RejoinGate;
 import io.fedcat.server.rejoin.Witness;
+import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.security.ForwardedCallers;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Entries;
@@ -142,7 +143,13 @@ final class Voter {
         LevelSupport levels = new LevelSupport(config.member(), peers, () -> disk.voters().stream());
         LeaderServices leaderServices = new LeaderServices(
                 proposer,
-                new Membership(Path.of("unread"), raft, proposer, recovery, levels),
+                new Membership(
+                        new ConfigFile(Path.of("unread"), config),
+                        raft,
+                        proposer,
+                        recovery,
+                        levels,
+                        CompletableFuture::completedFuture),
                 CompletableFuture::new,
                 ForwardedCallers.UNSECURED);
         return new Forwarder(config.member(), peers, raft.machine(), levels, leaderServices);
