@@ -9,8 +9,11 @@ import io.fedcat.local.Directories;
 import io.fedcat.local.Exits;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
 import io.fedcat.local.net.Port;
+import io.fedcat.local.security.Keyring;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -134,6 +137,33 @@ class ClusterCommandsIT {
             try {
                 urls = "http://127.0.0.1:" + http.number();
                 assertThat(fedcat("voter list --timeout 1m").text()).contains("solo leader");
+            } finally {
+                Exits.kill(server);
+            }
+        }
+    }
+
+    @Test
+    void aSecuredServerRunsFromAPipe() throws IOException {
+        try (LocalCluster cluster = LocalCluster.in(dir).nodes(1).secured().found()) {
+            LocalNode node = cluster.node(0);
+            Process server = new ProcessBuilder(
+                            Jvm.command(List.of(), Fedcat.class, "server", "--config", "/dev/stdin"))
+                    .redirectError(dir.resolve("log").toFile())
+                    .start();
+            try {
+                try (OutputStream pipe = server.getOutputStream()) {
+                    Files.copy(node.configFile(), pipe);
+                }
+                Keyring keys = cluster.keyring().orElseThrow();
+                urls = cluster.catalogUrl();
+                assertThat(fedcat(
+                                        "voter list --timeout 1m --ca-file",
+                                        keys.authority(),
+                                        "--credential-file",
+                                        keys.operatorSecret())
+                                .text())
+                        .contains("leader");
             } finally {
                 Exits.kill(server);
             }

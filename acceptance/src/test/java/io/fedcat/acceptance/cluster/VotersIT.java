@@ -14,6 +14,7 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.acceptance.support.Traffic;
 import io.fedcat.client.ClusterAdmin;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.Member;
@@ -23,6 +24,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Cut;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -202,6 +204,26 @@ class VotersIT {
 
         traffic.awaitProgress(absent, fresh);
         traffic.finish();
+    }
+
+    @Test
+    void withSecurityItBelievesTheNewcomerThoughItsFileIsOutOfDateAndAllThatItKnowsAreGone() throws IOException {
+        LocalCluster cluster = testbed.cluster(ClusterBuilder::secured);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode absent = cluster.node(2);
+        absent.kill();
+        String outOfDate = Files.readString(absent.configFile());
+        LocalNode fresh = cluster.addNode();
+        admin.addVoter(fresh.member()).join();
+        admin.removeVoter(cluster.node(0).name()).join();
+        List.of(cluster.node(0), cluster.node(1), fresh).forEach(LocalNode::kill);
+        Files.writeString(absent.configFile(), outOfDate);
+
+        absent.start();
+        fresh.start();
+
+        absent.awaitServing();
+        fresh.awaitServing();
     }
 
     @Test
