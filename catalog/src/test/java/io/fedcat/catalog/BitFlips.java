@@ -19,7 +19,7 @@ final class BitFlips {
     private final List<Runnable> flips = new ArrayList<>();
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** Flips a bit of this text or number in each array that the root leads to, and says how many those are. */
+    /** Flips a bit of this text or number in each array or box that the root leads to, and says how many those are. */
     int inEach(String value, Object root) {
         try {
             find(value, root);
@@ -49,6 +49,8 @@ final class BitFlips {
                     .filter(at -> value.equals(Long.toString(numbers[at])))
                     .findFirst()
                     .ifPresent(at -> flips.add(() -> numbers[at] ^= 2));
+        } else if (object instanceof Long number && value.equals(number.toString())) {
+            flips.add(() -> flip(number));
         } else {
             for (Object part : partsOf(object)) {
                 find(value, part);
@@ -69,6 +71,7 @@ final class BitFlips {
         } else if (object instanceof Collection<?> items) {
             parts.addAll(items);
         } else if (object instanceof Map<?, ?> map) {
+            parts.addAll(map.keySet());
             parts.addAll(map.values());
         } else if (object instanceof String text) {
             parts.add(bytesOf(text));
@@ -76,14 +79,32 @@ final class BitFlips {
         return parts;
     }
 
-    /** The JDK has no other way to a string's own array. */
     private static Object bytesOf(String text) throws ReflectiveOperationException {
-        Class<?> type = Class.forName("sun.misc.Unsafe");
-        Field instance = type.getDeclaredField("theUnsafe");
+        return unsafe().getClass()
+                .getMethod("getObject", Object.class, long.class)
+                .invoke(unsafe(), text, offsetOfValueIn(String.class));
+    }
+
+    private static void flip(Long number) {
+        try {
+            unsafe().getClass()
+                    .getMethod("putLong", Object.class, long.class, long.class)
+                    .invoke(unsafe(), number, offsetOfValueIn(Long.class), number ^ 2);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Object offsetOfValueIn(Class<?> type) throws ReflectiveOperationException {
+        return unsafe().getClass()
+                .getMethod("objectFieldOffset", Field.class)
+                .invoke(unsafe(), type.getDeclaredField("value"));
+    }
+
+    /** The JDK has no other way into its own objects. */
+    private static Object unsafe() throws ReflectiveOperationException {
+        Field instance = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
         instance.setAccessible(true);
-        Object unsafe = instance.get(null);
-        Object offset =
-                type.getMethod("objectFieldOffset", Field.class).invoke(unsafe, String.class.getDeclaredField("value"));
-        return type.getMethod("getObject", Object.class, long.class).invoke(unsafe, text, offset);
+        return instance.get(null);
     }
 }

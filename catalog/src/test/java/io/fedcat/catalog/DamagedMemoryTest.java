@@ -3,15 +3,25 @@ package io.fedcat.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.tables.PackedTable;
+import io.fedcat.model.access.AccessKey;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
+import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.SetProgress;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.claim.LaneSet;
@@ -19,18 +29,22 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.DamagedMemory;
 import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.TableName;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedMemoryTest {
@@ -109,6 +123,58 @@ class DamagedMemoryTest {
         assertThat(flips.inEach(value, f.catalog)).isPositive();
         assertThatThrownBy(() -> f.send(new RequestId(f.now(), "only-once"), new TakePin("p", null, "reporter", 1000)))
                 .matches(DamagedMemory::caused);
+    }
+
+    /** Each would otherwise answer that there is no such thing, or give a grant to somebody else. */
+    @ParameterizedTest
+    @CsvSource({
+        "events, cut",
+        "events, list",
+        "tidewater, list",
+        "obsolete, history",
+        "nightly, pin",
+        "analyst, grant",
+        "finance, grant",
+        "analyst, key",
+        "c0ffee, key",
+        "/departed, retention",
+        "424242, counts"
+    })
+    void aFlippedBitInAnIndexAGrantOrARowCountIsNeverServed(String value, String question) {
+        Fixture f = busy();
+        f.save(new CreateTable(
+                TableName.parse("old.obsolete"), Fixture.COLUMNS, List.of(SourceSpec.files("files", "/departed"))));
+        f.save(new DropTable(TableName.parse("old.obsolete"), f.catalog.version()));
+        AccessKey key = new AccessKey("c0ffee" + "0".repeat(58), "analyst", 0);
+        f.submit(ChangeAccess.addKey(key, new Grant("analyst", Privilege.READ, new Scope("finance"))))
+                .orThrow();
+        f.publish("log", 3, 424_243);
+        long mover = f.claim("log", ClaimKind.MOVE, 3);
+        Destination oneRow = new Destination.ToFiles("files", FileToken.prefix(mover) + "few", 1);
+        f.save(new HandOff(
+                Fixture.EVENTS, "log", mover, f.schemaId(), List.of(f.prefix("log", 3, 424_243)), oneRow, 424_242));
+        ThrowingCallable ask = requireNonNull(questionsTo(f.catalog).get(question));
+        assertThatCode(ask).doesNotThrowAnyException();
+
+        assertThat(flips.inEach(value, f.catalog)).isPositive();
+        assertThatThrownBy(ask).matches(DamagedMemory::caused);
+    }
+
+    /** They share no text with the catalog, as requests do not. */
+    private static Map<String, ThrowingCallable> questionsTo(Catalog catalog) {
+        TableName events = TableName.parse(Fixture.EVENTS.toString());
+        TableName obsolete = TableName.parse("old.obsolete");
+        String pin = String.join("", "night", "ly");
+        Identity analyst = new Identity(String.join("", "ana", "lyst"), List.of(), "");
+        return Map.of(
+                "cut", () -> catalog.cut(List.of(events)),
+                "list", () -> catalog.tables(events.namespace(), null, 10),
+                "history", () -> catalog.history(obsolete, null, 10),
+                "pin", () -> catalog.cutAtPin(pin, List.of(events)),
+                "grant", () -> catalog.access().rightsOf(analyst).has(Privilege.READ, events),
+                "key", () -> catalog.access().findKey("c0ffee" + "0".repeat(58)),
+                "retention", () -> catalog.tablesWithDropped(null, null, 10, Rights.OF_ANYONE),
+                "counts", () -> catalog.rowCounts(events));
     }
 
     /** Other tests share the JVM's constants. */

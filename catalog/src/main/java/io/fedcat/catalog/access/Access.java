@@ -1,6 +1,7 @@
 package io.fedcat.catalog.access;
 
 import io.fedcat.catalog.budget.Shares;
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.Limits;
@@ -9,6 +10,7 @@ import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.AccessList;
 import io.fedcat.model.request.ChangeAccess;
@@ -24,16 +26,24 @@ public final class Access {
 
     public static final Access EMPTY = new Access(TreePMap.empty(), TreePMap.empty(), 0, Shares.NONE);
 
-    private final TreePMap<String, AccessKey> keysById;
+    private final TreePMap<String, KeptKey> keysById;
     private final TreePMap<String, Holdings> byGrantee;
     private final int grantCount;
     private final Shares charges;
 
+    private record KeptKey(AccessKey key, long checksum) {
+        static long sumOf(AccessKey key) {
+            return MemorySum.add(MemorySum.add(key.expiresAtS(), key.sha256()), key.principal());
+        }
+
+        AccessKey intact() {
+            MemorySum.require(checksum, sumOf(key), "an access key");
+            return key;
+        }
+    }
+
     private Access(
-            TreePMap<String, AccessKey> keysById,
-            TreePMap<String, Holdings> byGrantee,
-            int grantCount,
-            Shares charges) {
+            TreePMap<String, KeptKey> keysById, TreePMap<String, Holdings> byGrantee, int grantCount, Shares charges) {
         this.keysById = keysById;
         this.byGrantee = byGrantee;
         this.grantCount = grantCount;
@@ -42,7 +52,7 @@ public final class Access {
 
     /** The key whose secret has this hash. */
     public @Nullable AccessKey findKey(String sha256) {
-        AccessKey key = keysById.get(AccessKey.idOf(sha256));
+        AccessKey key = keyOf(AccessKey.idOf(sha256));
         return key != null && key.sha256().equals(sha256) ? key : null;
     }
 
@@ -51,7 +61,7 @@ public final class Access {
         if (identity.isAnyone() || identity.equals(Identity.OPERATOR)) {
             return Rights.unlimited(identity);
         }
-        AccessKey key = keysById.get(identity.keyId());
+        AccessKey key = keyOf(identity.keyId());
         if (!identity.keyId().isEmpty() && (key == null || !key.principal().equals(identity.principal()))) {
             throw ErrorCode.UNAUTHENTICATED.exception(
                     "expected a live access key; found %s, which was revoked", identity.keyId());
@@ -59,8 +69,8 @@ public final class Access {
         return Rights.of(
                 identity,
                 Stream.concat(Stream.of(identity.principal()), identity.groups().stream())
-                        .map(byGrantee::get)
-                        .filter(Objects::nonNull)
+                        .map(this::heldBy)
+                        .filter(held -> !held.isEmpty())
                         .toList());
     }
 
@@ -68,8 +78,7 @@ public final class Access {
         Identity self = asker.identity();
         boolean seesAllKeys = asker.has(Privilege.ADMIN, Scope.ALL);
         return new AccessList(
-                keysById.values().stream()
-                        .filter(key -> seesAllKeys || key.principal().equals(self.principal()))
+                keys().filter(key -> seesAllKeys || key.principal().equals(self.principal()))
                         .toList(),
                 grants().filter(grant -> grant.to().equals(self.principal())
                                 || self.groups().contains(grant.to())
@@ -125,19 +134,32 @@ public final class Access {
         return next;
     }
 
+    private @Nullable AccessKey keyOf(String id) {
+        KeptKey kept = Intact.get(keysById, id);
+        return kept == null ? null : kept.intact();
+    }
+
+    private Stream<AccessKey> keys() {
+        return keysById.values().stream().map(KeptKey::intact);
+    }
+
+    private Holdings heldBy(String grantee) {
+        return Objects.requireNonNullElse(Intact.get(byGrantee, grantee), Holdings.NONE);
+    }
+
     private Access with(AccessKey key) {
-        AccessKey old = keysById.get(key.id());
+        AccessKey old = keyOf(key.id());
         if (old != null && !old.equals(key)) {
             throw ErrorCode.BAD_ACCESS.exception("expected a new secret; found that of key %s", key.id());
         }
-        TreePMap<String, AccessKey> keys = keysById.plus(key.id(), key);
+        TreePMap<String, KeptKey> keys = keysById.plus(Intact.key(key.id()), new KeptKey(key, KeptKey.sumOf(key)));
         Limits.atMost("access keys", keys.size(), Limits.ACCESS_KEYS);
         return new Access(
                 keys, byGrantee, grantCount, old == null ? charges.plus(Scope.ALL.text(), bytesOf(key)) : charges);
     }
 
     private Access withoutKey(String id) {
-        AccessKey key = keysById.get(id);
+        AccessKey key = keyOf(id);
         if (key == null) {
             throw ErrorCode.BAD_ACCESS.exception("expected the id of an access key; found '%.16s'", id);
         }
@@ -145,28 +167,28 @@ public final class Access {
     }
 
     private Access with(Grant grant) {
-        Holdings held = byGrantee.getOrDefault(grant.to(), Holdings.NONE);
+        Holdings held = heldBy(grant.to());
         if (held.contains(grant)) {
             return this;
         }
         Limits.atMost("grants", grantCount + 1L, Limits.GRANTS);
         return new Access(
                 keysById,
-                byGrantee.plus(grant.to(), held.with(grant)),
+                byGrantee.plus(Intact.key(grant.to()), held.with(grant)),
                 grantCount + 1,
                 charges.plus(namespaceOf(grant), bytesOf(grant)));
     }
 
     /** A misspelt name must not look like a revocation. */
     private Access without(Grant grant) {
-        Holdings held = byGrantee.getOrDefault(grant.to(), Holdings.NONE);
+        Holdings held = heldBy(grant.to());
         if (!held.contains(grant)) {
             throw ErrorCode.BAD_ACCESS.exception("expected a grant that exists; found no grant of %s", grant);
         }
         Holdings rest = held.without(grant);
         return new Access(
                 keysById,
-                rest.isEmpty() ? byGrantee.minus(grant.to()) : byGrantee.plus(grant.to(), rest),
+                rest.isEmpty() ? byGrantee.minus(grant.to()) : byGrantee.plus(Intact.key(grant.to()), rest),
                 grantCount - 1,
                 charges.plus(namespaceOf(grant), -bytesOf(grant)));
     }
@@ -188,12 +210,12 @@ public final class Access {
     }
 
     public Stream<Grant> grants() {
-        return byGrantee.entrySet().stream().flatMap(each -> each.getValue().grantsTo(each.getKey()));
+        return byGrantee.entrySet().stream().flatMap(each -> each.getValue().grantsTo(Intact.key(each.getKey())));
     }
 
     public void write(FrameWriter out) throws IOException {
         out.items(
-                keysById.values(),
+                keys().toList(),
                 (item, key) -> item.text(key.sha256()).text(key.principal()).number(key.expiresAtS()));
         out.items(
                 grants().toList(),

@@ -1,8 +1,10 @@
 package io.fedcat.catalog.access;
 
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -41,14 +43,15 @@ record Holdings(TreePMap<String, TreePSet<Privilege>> byScope, TreePMap<Privileg
     /** @param grant one that is not held yet */
     Holdings with(Grant grant) {
         String scope = grant.scope().text();
-        return new Holdings(byScope.plus(scope, on(scope).plus(grant.privilege())), counting(grant, 1));
+        return new Holdings(byScope.plus(Intact.key(scope), on(scope).plus(grant.privilege())), counting(grant, 1));
     }
 
     /** @param grant one that is held */
     Holdings without(Grant grant) {
         String scope = grant.scope().text();
         TreePSet<Privilege> rest = on(scope).minus(grant.privilege());
-        return new Holdings(rest.isEmpty() ? byScope.minus(scope) : byScope.plus(scope, rest), counting(grant, -1));
+        return new Holdings(
+                rest.isEmpty() ? byScope.minus(scope) : byScope.plus(Intact.key(scope), rest), counting(grant, -1));
     }
 
     Stream<Grant> grantsTo(String grantee) {
@@ -61,6 +64,6 @@ record Holdings(TreePMap<String, TreePSet<Privilege>> byScope, TreePMap<Privileg
     }
 
     private TreePSet<Privilege> on(String scope) {
-        return byScope.getOrDefault(scope, TreePSet.empty());
+        return Objects.requireNonNullElse(Intact.get(byScope, scope), TreePSet.empty());
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.collections;
 
+import io.fedcat.model.codec.MemorySum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -125,9 +126,24 @@ public final class HashTrie<K extends Comparable<K>, V> {
     @SuppressWarnings("ReferenceEquality") // It spares reading the key.
     private static <K> @Nullable Object valueIn(@Nullable Object node, int hash, K key) {
         if (node instanceof Leaf leaf) {
-            return leaf.hash == hash && (leaf.key == key || leaf.key.equals(key)) ? leaf.value : null;
+            if (leaf.hash == hash && (leaf.key == key || leaf.key.equals(key))) {
+                return leaf.value;
+            }
+        } else if (node instanceof Crowd<?, ?> crowd && crowd.hash == hash) {
+            return Intact.get(((Crowd<K, ?>) crowd).entries, key);
         }
-        return node == null ? null : ((Crowd<K, ?>) node).entries.get(key);
+        if (node != null) {
+            var unused = checkedHashOf(node);
+        }
+        return null;
+    }
+
+    /** Of a leaf or a crowd. Where a search misses, a flipped bit could otherwise hide an entry, or move it out of reach. */
+    private static int checkedHashOf(Object node) {
+        int kept = node instanceof Leaf leaf ? leaf.hash : ((Crowd<?, ?>) node).hash;
+        Object key = node instanceof Leaf leaf ? leaf.key : ((Crowd<?, ?>) node).entries.firstKey();
+        MemorySum.require(kept, hashOf(Intact.key(key)), "an index");
+        return kept;
     }
 
     private static <K extends Comparable<K>, V> @Nullable Object put(
@@ -139,7 +155,7 @@ public final class HashTrie<K extends Comparable<K>, V> {
         if (node instanceof Object[] shared) {
             branch = mark != null && shared[MARK] == mark ? shared : shared.clone();
         } else {
-            int other = node instanceof Leaf leaf ? leaf.hash : ((Crowd<?, ?>) node).hash;
+            int other = node instanceof Leaf leaf && leaf.hash == hash ? hash : checkedHashOf(node);
             if (other == hash) {
                 return putBeside(node, hash, key, value);
             } else if (value == null) {
@@ -161,7 +177,7 @@ public final class HashTrie<K extends Comparable<K>, V> {
             return value == null ? null : new Leaf(hash, leaf.key, value);
         }
         TreePMap<K, V> entries = node instanceof Leaf leaf
-                ? TreePMap.singleton((K) leaf.key, (V) leaf.value)
+                ? TreePMap.singleton(Intact.key((K) leaf.key), (V) leaf.value)
                 : ((Crowd<K, V>) node).entries;
         entries = value == null ? entries.minus(key) : entries.plus(key, value);
         return entries.isEmpty() ? null : new Crowd<>(hash, entries);

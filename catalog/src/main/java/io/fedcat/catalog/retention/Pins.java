@@ -2,6 +2,7 @@ package io.fedcat.catalog.retention;
 
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.budget.Use;
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
@@ -84,7 +85,7 @@ public final class Pins {
 
     /** By its name, or by its {@link Pin#reference}. */
     public Pin get(String name) {
-        Pin pin = byName.get(Pin.nameIn(name));
+        Pin pin = Intact.get(byName, Pin.nameIn(name));
         if (pin == null || !(name.equals(pin.name()) || name.equals(pin.reference()))) {
             throw ErrorCode.UNKNOWN_PIN.exception(
                     "expected the name of a live pin; found '%.200s', which expired, was released or was never taken",
@@ -166,7 +167,7 @@ public final class Pins {
     }
 
     public Pins take(Pin pin, long deadlineMs) {
-        Pin held = byName.get(pin.name());
+        Pin held = Intact.get(byName, pin.name());
         if (held != null && !Objects.equals(held.principal(), pin.principal())) {
             // The list of pins hides another principal's, and so must a refusal.
             throw ErrorCode.PIN_EXISTS.exception(
@@ -179,7 +180,7 @@ public final class Pins {
         }
         Limits.atMost("pins", byName.size() + 1L, Limits.PINS);
         return new Pins(
-                byName.plus(pin.name(), pin),
+                byName.plus(Intact.key(pin.name()), pin),
                 byExpiry.plus(pin),
                 byVersion.plus(pin),
                 counting(pin, 1),

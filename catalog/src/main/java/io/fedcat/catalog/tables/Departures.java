@@ -7,6 +7,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention.Departed;
@@ -72,17 +73,36 @@ public final class Departures {
     }
 
     /** @param clockMs from when it may be freed, if the horizon has passed it. Its week begins then. */
-    private record Entry(TableName table, long clockMs, Departed source) {
+    private record Entry(TableName table, long clockMs, Departed source, long checksum) {
+        Entry(TableName table, long clockMs, Departed source) {
+            this(table, clockMs, source, sumOf(table, clockMs, source));
+        }
+
+        private static long sumOf(TableName table, long clockMs, Departed source) {
+            long numbers =
+                    clockMs ^ source.version() ^ source.lastToken() ^ source.tableId() ^ (source.freed() ? 1 : 0);
+            Shown shown = source.shown();
+            long sum = shown == null ? numbers : numbers ^ shown.token() ^ shown.manifestRows();
+            sum = MemorySum.add(MemorySum.add(sum, table.namespace()), table.name());
+            return MemorySum.add(MemorySum.add(sum, source.source()), source.location());
+        }
+
+        /** A collector deletes what is at its location. */
+        Entry intact() {
+            MemorySum.require(checksum, sumOf(table, clockMs, source), "a departed source");
+            return this;
+        }
+
         long version() {
             return source.version();
         }
 
         boolean is(Freeable freeable) {
-            return freeable.test(table, version(), clockMs);
+            return freeable.test(intact().table, version(), clockMs);
         }
 
         Entry from(long newClockMs) {
-            return new Entry(table, newClockMs, source);
+            return new Entry(intact().table, newClockMs, source);
         }
 
         long bytes() {
@@ -255,7 +275,7 @@ public final class Departures {
         out.items(
                 byAge,
                 (item, entry) -> write(
-                        entry.source(),
+                        entry.intact().source(),
                         TableName.write(item, entry.table())
                                 .number(entry.clockMs())
                                 .number(entry.version())

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.budget.Use;
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -171,7 +172,7 @@ public final class Tables {
         live.byName().forEach((name, table) -> {
             if (table.changedAt() > version
                     && table.schemaId() > version
-                    && wanted.test(name)
+                    && wanted.test(Intact.key(name))
                     && first.add(name)
                     && first.size() > most) {
                 first.pollLast();
@@ -292,12 +293,19 @@ public final class Tables {
 
     /** The names that follow {@code after}, in order. */
     public Stream<TableName> list(@Nullable String namespace, @Nullable TableName after) {
-        TreePSet<TableName> rest = after == null ? live.names() : live.names().tailSet(after, false);
+        TreePSet<TableName> rest = after == null ? live.names() : from(live.names(), after, false);
         if (namespace != null) {
-            rest = rest.tailSet(new TableName(namespace, FIRST_NAME), true);
+            rest = from(rest, new TableName(namespace, FIRST_NAME), true);
         }
         return rest.stream()
+                .map(Intact::key)
                 .takeWhile(name -> namespace == null || name.namespace().equals(namespace));
+    }
+
+    /** A damaged name that hid others would seem to be the last before them. */
+    private static TreePSet<TableName> from(TreePSet<TableName> names, TableName start, boolean inclusive) {
+        Intact.key(inclusive ? names.lower(start) : names.floor(start));
+        return names.tailSet(start, inclusive);
     }
 
     /** The first wanted name of each namespace that follows that of {@code after}, in order. */

@@ -4,6 +4,7 @@ import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Edit;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.report.BackedUpLanes;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.LaneVector;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
@@ -172,6 +174,30 @@ public record Tally(
             tally = tally.plusSkipped(log.source(), LongStream.of(RowCounts.UNCOUNTED));
         }
         return tally;
+    }
+
+    /** Its {@link MemorySum}. The lanes have their own. */
+    long checksum() {
+        long sum = MemorySum.add(deleted, correctedAt);
+        if (notIngested.size() + skipped.size() + countedFrom.size() + backedUp.size() + ingested.size() == 0) {
+            return sum;
+        }
+        sum = MemorySum.add(sum, sumOf(notIngested, Long::longValue));
+        sum = MemorySum.add(sum, sumOf(skipped, Long::longValue));
+        sum = MemorySum.add(sum, sumOf(countedFrom, LaneVector::size));
+        sum = MemorySum.add(sum, sumOf(ingested, count -> MemorySum.add(count.rows(), count.detachedAt())));
+        for (BackedUpLanes lanes : backedUp) {
+            sum = MemorySum.add(sum, lanes.restoredAt());
+        }
+        return sum;
+    }
+
+    private static <V> long sumOf(TreePMap<String, V> bySource, ToLongFunction<V> number) {
+        long sum = 0;
+        for (Map.Entry<String, V> each : bySource.entrySet()) {
+            sum += MemorySum.add(number.applyAsLong(each.getValue()), each.getKey());
+        }
+        return sum;
     }
 
     void write(ByteWriter out) {

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.budget.Shares;
+import io.fedcat.catalog.collections.Intact;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.table.TableName;
@@ -31,11 +32,11 @@ record Tombstones(TreePMap<TableName, Drop> byName, TreePSet<Drop> byVersion, lo
     }
 
     Optional<Long> versionOf(TableName name) {
-        return Optional.ofNullable(byName.get(name)).map(Drop::version);
+        return Optional.ofNullable(Intact.get(byName, name)).map(Drop::version);
     }
 
     Tombstones plus(TableName name, long version) {
-        Drop drop = new Drop(name, version);
+        Drop drop = new Drop(Intact.key(name), version);
         Tombstones others = minus(name);
         return new Tombstones(
                 byName.plus(name, drop),
@@ -45,7 +46,7 @@ record Tombstones(TreePMap<TableName, Drop> byName, TreePSet<Drop> byVersion, lo
     }
 
     Tombstones minus(TableName name) {
-        Drop drop = byName.get(name);
+        Drop drop = Intact.get(byName, name);
         return drop == null
                 ? this
                 : new Tombstones(
@@ -73,7 +74,9 @@ record Tombstones(TreePMap<TableName, Drop> byName, TreePSet<Drop> byVersion, lo
 
     void write(FrameWriter out) throws IOException {
         out.item().number(lastForgotten);
-        out.items(byVersion, (item, drop) -> TableName.write(item, drop.name).number(drop.version));
+        out.items(
+                byVersion,
+                (item, drop) -> TableName.write(item, Intact.key(drop.name)).number(drop.version));
     }
 
     static Tombstones read(FrameReader in) throws IOException {

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.tables;
 
+import io.fedcat.model.codec.MemorySum;
 import io.fedcat.model.table.CheckedTable;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -8,15 +9,17 @@ import io.fedcat.model.table.TableName;
 final class UnpackedTable implements KeptTable {
     private final TableState state;
     private final CheckedTable checked;
+    private final long tallySum;
 
     UnpackedTable(TableState state) {
         this.state = state;
         this.checked = new CheckedTable(state.table());
+        this.tallySum = state.tally().checksum();
     }
 
     @Override
     public TableState unpacked() {
-        var unused = checked.get();
+        MemorySum.require(tallySum, state.tally().checksum(), checked.get().name());
         return state;
     }
 
