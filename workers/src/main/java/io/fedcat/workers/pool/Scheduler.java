@@ -27,7 +27,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A table's data can also make a round compute for ever. So a queue pays only for the first seconds of a round, after which
  * that round is <em>overlong</em>, and it opens one spare slot while overlong rounds hold all the others. They keep their slots,
- * since a large fold or hand-off is overlong too, and its memory must still be bounded.
+ * since a large fold or hand-off is overlong too, and its memory must still be bounded. So a further slot opens only once every
+ * round that holds one is overlong and a minute old, and while half of the heap is free.
  */
 final class Scheduler implements AutoCloseable {
     private static final long TICK_MS = 10;
@@ -45,6 +46,9 @@ final class Scheduler implements AutoCloseable {
     /** The processor time after which a round is overlong, and so the most that one round costs its queue. */
     private static final Duration OVERLONG_AFTER = Duration.ofSeconds(5);
 
+    /** A round is old after this many times {@link #OVERLONG_AFTER} on the clock. */
+    private static final int OLD_AFTER_TIMES = 12;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private record Waiting(Job job, long dueNanos) {}
@@ -55,7 +59,8 @@ final class Scheduler implements AutoCloseable {
         final long threadId = Thread.currentThread().getId();
         final StoreAnswers answers = StoreAnswers.ofThisThread();
         long answered = answers.count();
-        long sampledAtNanos = System.nanoTime();
+        final long begunAtNanos = System.nanoTime();
+        long sampledAtNanos = begunAtNanos;
         long busyAtNanos = sampledAtNanos;
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
         long computedNanos;
@@ -91,12 +96,18 @@ final class Scheduler implements AutoCloseable {
         }
 
         boolean hasFreeSlot() {
-            return slotsTaken < slots || (slotsTaken == slots && slotsOfOverlongRounds() == slots);
+            return slotsTaken < slots
+                    || (slotsTaken == slots
+                            ? slotsOfOverlongRounds(0) == slots
+                            : slotsOfOverlongRounds(OLD_AFTER_TIMES * overlongNanos) == slotsTaken
+                                    && isHalfOfTheHeapFree());
         }
 
-        long slotsOfOverlongRounds() {
+        long slotsOfOverlongRounds(long leastAgeNanos) {
+            long now = System.nanoTime();
             return running.stream()
                     .filter(round -> !round.blocked && round.computedNanos >= overlongNanos)
+                    .filter(round -> now - round.begunAtNanos >= leastAgeNanos)
                     .count();
         }
 
@@ -207,6 +218,11 @@ final class Scheduler implements AutoCloseable {
 
     private JobQueue queue(JobKind kind) {
         return Objects.requireNonNull(queues.get(kind));
+    }
+
+    private static boolean isHalfOfTheHeapFree() {
+        Runtime heap = Runtime.getRuntime();
+        return heap.totalMemory() - heap.freeMemory() < heap.maxMemory() / 2;
     }
 
     static Thread daemon(Runnable task, String name) {

@@ -67,6 +67,26 @@ class SchedulerTest {
         assertThat(rounds.await(30, TimeUnit.SECONDS)).isTrue();
     }
 
+    /** The collectors have one slot, and one to spare. */
+    @Test
+    void norDoMoreOfThemThanItHasSlots() throws InterruptedException {
+        CountDownLatch begun = new CountDownLatch(2);
+        for (int i = 0; i < 2; i++) {
+            scheduler.add(job(JobKind.COLLECT, () -> {
+                begun.countDown();
+                while (!over) {
+                    Thread.onSpinWait();
+                }
+            }));
+        }
+        assertThat(begun.await(30, TimeUnit.SECONDS)).isTrue();
+
+        CountDownLatch rounds = new CountDownLatch(3);
+        scheduler.add(job(JobKind.COLLECT, rounds::countDown));
+
+        assertThat(rounds.await(30, TimeUnit.SECONDS)).isTrue();
+    }
+
     @SuppressWarnings("NullAway") // These workers use neither the catalog nor a store.
     private static Job job(JobKind kind, Runnable round) {
         WorkerContext context = WorkerContext.of(null, null, TableName.parse("some.table"), "worker");
