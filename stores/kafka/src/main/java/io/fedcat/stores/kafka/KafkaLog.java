@@ -53,6 +53,7 @@ final class KafkaLog implements LogStore {
     private final Topic topic;
     private final TopicChecks checks;
     private final Map<Uuid, TopicBoard> boardsByTopicId = new ConcurrentHashMap<>();
+    private final BoardReadings readings;
     private final WriterSchemas schemas;
     private final RangeFetch rangeFetch;
     private final TailFetch tailFetch;
@@ -67,6 +68,7 @@ final class KafkaLog implements LogStore {
         this.clients = clients;
         this.topic = new Topic(clients, topicName);
         this.checks = new TopicChecks(topic, new LogErrors(tenancy));
+        this.readings = new BoardReadings(clients);
         this.rangeFetch = new RangeFetch(topic, checks);
         this.tailFetch = new TailFetch(topic, checks);
         this.timeSearch = new TimeSearch(topic);
@@ -171,7 +173,7 @@ final class KafkaLog implements LogStore {
         return new Board() {
             @Override
             public Map<String, byte[]> read() {
-                return board.exists() ? board.read() : Map.of();
+                return board.readIfMade();
             }
 
             @Override
@@ -189,7 +191,7 @@ final class KafkaLog implements LogStore {
 
     @Override
     public Board board() {
-        return new TopicBoard(topic, checks.requireSameTopic().topicId());
+        return new TopicBoard(topic, checks.requireSameTopic().topicId(), readings);
     }
 
     @Override
@@ -453,7 +455,7 @@ final class KafkaLog implements LogStore {
     }
 
     private Holds holds(TopicDescription description) {
-        RosterTopic roster = new RosterTopic(topic, description);
+        RosterTopic roster = new RosterTopic(topic, description, readings);
         return new Holds(new MirroredFloors(boardOf(description), roster.ofFloors()), roster, tenancy.catalogId());
     }
 
@@ -462,7 +464,7 @@ final class KafkaLog implements LogStore {
     }
 
     private TopicBoard boardOf(TopicDescription description) {
-        return boardsByTopicId.computeIfAbsent(description.topicId(), id -> new TopicBoard(topic, id));
+        return boardsByTopicId.computeIfAbsent(description.topicId(), id -> new TopicBoard(topic, id, readings));
     }
 
     private TopicPolicy recentPolicy() {

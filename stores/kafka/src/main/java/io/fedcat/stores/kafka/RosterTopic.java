@@ -11,21 +11,21 @@ import org.apache.kafka.common.errors.AuthorizationException;
  * The board of a log's roster, in the compacted topic {@code fedcat-roster.<topic>}. It only witnesses the holds, so unlike theirs it
  * is made again unasked. Credentials that were set up for an earlier release have no right to it, and go on without it.
  */
-record RosterTopic(Topic log, TopicDescription ofLog, String keyPrefix) implements Board {
-    RosterTopic(Topic log, TopicDescription ofLog) {
-        this(log, ofLog, "");
+record RosterTopic(Topic log, TopicDescription ofLog, String keyPrefix, BoardReadings readings) implements Board {
+    RosterTopic(Topic log, TopicDescription ofLog, BoardReadings readings) {
+        this(log, ofLog, "", readings);
     }
 
     /** A second board in the same topic, for the copies of floors. */
     RosterTopic ofFloors() {
-        return new RosterTopic(log, ofLog, "floors/");
+        return new RosterTopic(log, ofLog, "floors/", readings);
     }
 
     @Override
     public Map<String, byte[]> read() {
         TopicBoard board = board();
         try {
-            return board.exists() ? board.read() : Map.of();
+            return board.readIfMade();
         } catch (StoreException e) {
             rethrowUnlessDenied(e);
             return Map.of();
@@ -62,7 +62,7 @@ record RosterTopic(Topic log, TopicDescription ofLog, String keyPrefix) implemen
 
     /** A new one for each use, since a board refuses a topic that was made again. */
     private TopicBoard board() {
-        return new TopicBoard(log, keyPrefix + ofLog.topicId() + "/", "fedcat-roster.");
+        return new TopicBoard(log, keyPrefix + ofLog.topicId() + "/", "fedcat-roster.", readings);
     }
 
     private static void rethrowUnlessDenied(StoreException failure) {

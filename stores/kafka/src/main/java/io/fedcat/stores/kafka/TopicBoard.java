@@ -6,17 +6,20 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.kafka.BrokerConnections.Leader;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,7 @@ final class TopicBoard implements Board {
     private final Topic log;
     private final Topic topic;
     private final String prefix;
+    private final BoardReadings readings;
 
     /** The id that the board's topic had when this process first used it. */
     private @Nullable Uuid known;
@@ -57,23 +61,53 @@ final class TopicBoard implements Board {
     /** A broker that has lost the partition without knowing it yet must not pass off an older board on us. */
     private long seen;
 
-    TopicBoard(Topic log, Uuid topicId) {
-        this(log, topicId + "/", "fedcat-holds.");
+    TopicBoard(Topic log, Uuid topicId, BoardReadings readings) {
+        this(log, topicId + "/", "fedcat-holds.", readings);
     }
 
-    TopicBoard(Topic log, String keyPrefix, String namePrefix) {
+    TopicBoard(Topic log, String keyPrefix, String namePrefix, BoardReadings readings) {
         this.log = log;
         this.prefix = keyPrefix;
         this.topic = new Topic(log.clients(), namePrefix + log.name(), PROPAGATION);
+        this.readings = readings;
     }
 
     @Override
     public synchronized Map<String, byte[]> read() {
-        requireSound();
+        return unchangedNotes().orElseGet(this::readInFull);
+    }
+
+    /** A board that has not been made has no notes. */
+    synchronized Map<String, byte[]> readIfMade() {
+        return unchangedNotes().orElseGet(() -> exists() ? readInFull() : Map.of());
+    }
+
+    private Optional<Map<String, byte[]>> unchangedNotes() {
+        BoardReadings.Reading last = readings.current(name()).orElse(null);
+        if (last == null
+                || last.state().end() < seen
+                || !(known == null || known.equals(last.state().leader().topicId()))) {
+            return Optional.empty();
+        }
+        known = last.state().leader().topicId();
+        seen = last.state().end();
+        return Optional.of(new HashMap<>(last.notes()));
+    }
+
+    private Map<String, byte[]> readInFull() {
+        TopicDescription description = requireSound();
+        ListOffsetsResultInfo first = end();
+        Node node = description.partitions().get(0).leader();
+        Optional<BoardReadings.State> before =
+                node == null || node.isEmpty() || first.leaderEpoch().isEmpty()
+                        ? Optional.empty()
+                        : readings.stateOf(
+                                new Leader(node, description.topicId(), topic.partition(0), first.leaderEpoch()),
+                                first.offset());
         Map<String, byte[]> notes = new HashMap<>();
         long from = 0;
         // Until nothing more has come: compaction may drop a note in favour of a removal that follows its successor.
-        for (long to = end(); from < to; from = to, to = end()) {
+        for (long to = first.offset(); from < to; from = to, to = end().offset()) {
             try (Cursor records = new Cursor(topic, 0, from, to)) {
                 for (ConsumerRecord<byte[], byte[]> note = records.next(); note != null; note = records.next()) {
                     byte[] value = note.value();
@@ -84,7 +118,15 @@ final class TopicBoard implements Board {
                 }
             }
         }
+        if (seen == first.offset()) {
+            before.ifPresent(state -> readings.keep(name(), state, notes));
+        }
         return notes;
+    }
+
+    /** Several boards may share a topic. */
+    private String name() {
+        return topic.name() + "/" + prefix;
     }
 
     @Override
@@ -110,17 +152,19 @@ final class TopicBoard implements Board {
         return true;
     }
 
-    private long end() {
-        long end = topic.offset(0, OffsetSpec.latest());
+    private ListOffsetsResultInfo end() {
+        ListOffsetsResultInfo latest = topic.latest(0, 1).get(0);
+        long end = latest.offset();
         if (end < seen) {
             throw lost("that it ends at %d, though it has had %d notes".formatted(end, seen));
         }
         seen = end;
-        return end;
+        return latest;
     }
 
     private void send(List<ProducerRecord<byte[], byte[]>> records) {
         requireSound();
+        readings.forget(name());
         seen = Math.max(seen, topic.clients().send(records));
     }
 
@@ -130,7 +174,7 @@ final class TopicBoard implements Board {
 
     synchronized boolean exists() {
         if (known == null) {
-            known = find(Duration.ZERO).orElse(null);
+            known = find(Duration.ZERO).map(TopicDescription::topicId).orElse(null);
         }
         return known != null;
     }
@@ -167,10 +211,10 @@ final class TopicBoard implements Board {
                                 .formatted(topic.name(), replicas, replicasOf(ofLog)));
     }
 
-    private void requireSound() {
-        Uuid found =
+    private TopicDescription requireSound() {
+        TopicDescription found =
                 find(known == null ? Duration.ofSeconds(1) : PROPAGATION).orElseThrow(() -> lost("that it is gone"));
-        if (known != null && !known.equals(found)) {
+        if (known != null && !known.equals(found.topicId())) {
             throw lost("that it was created again");
         }
         String policy = topic.config().get(CLEANUP_POLICY).value();
@@ -182,15 +226,13 @@ final class TopicBoard implements Board {
         if (topic.offset(0, OffsetSpec.earliest()) > 0) {
             throw lost("that its first records were deleted");
         }
-        known = found;
+        known = found.topicId();
+        return found;
     }
 
-    /** The id of the board's topic. */
-    private Optional<Uuid> find(Duration propagation) {
+    private Optional<TopicDescription> find(Duration propagation) {
         try {
-            return Optional.of(new Topic(topic.clients(), topic.name(), propagation)
-                    .describe()
-                    .topicId());
+            return Optional.of(new Topic(topic.clients(), topic.name(), propagation).describe());
         } catch (MissingDataException absent) {
             return Optional.empty();
         }

@@ -504,7 +504,7 @@ class KafkaLongIT extends LogStoreContract {
 
         try (Clients clients = new Clients(Address.of(new Location(untrimmed), TopicOptions.NAMES), Map.of())) {
             Topic trimmed = new Topic(clients, topic);
-            assertThat(new TopicBoard(trimmed, trimmed.describe().topicId())
+            assertThat(new TopicBoard(trimmed, trimmed.describe().topicId(), new BoardReadings(trimmed.clients()))
                             .read()
                             .keySet())
                     .isNotEmpty()
