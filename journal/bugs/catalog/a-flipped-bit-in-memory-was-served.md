@@ -28,7 +28,19 @@ Those are graphs of objects, and had no checksum. A cut showed a column under an
 **Cost.** Eight bytes for each 64 lanes and each manifest, and about 70 for a busy table. Each use reads the parts that it touches once more, in clients too.
 In one run of `FleetCost 50000` beside the release before, a commit took 6.6 µs in place of 6.0. That was before claims and outcomes had their sums.
 
+## Indexes, grants and row counts
+
+A look-up that misses reads no value that could be checked, so a damaged name made its table seem not to exist.
+
+**Fix.** A string keeps its hash once it has worked it out, so `Intact` uses that as its checksum, for no memory. A miss in a hash trie checks the entry at which it ended. A miss in a tree checks its two neighbours, since a key that misled the search is one of them.
+That covers the names of tables, dropped tables and pins, lists of tables, and grants. Keys, departed sources and a busy table's row counts have sums of their own.
+
+**Test.** `DamagedMemoryTest.aFlippedBitInAnIndexAGrantOrARowCountIsNeverServed`.
+
+**Cost.** Eight bytes for a busy table and a departed source, and 24 for a key. Each check of a grant reads up to two names more. Not measured.
+
 ## Still open
 
-Grants, row counts, what only the rules keep of a table, and the indexes have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome. A look-up that misses reads no value that could be checked, so every node of every index would need a sum. That was not tried.
+The catalog's own counters, such as its version, and what only the rules keep of a table have no sums (`suspects/30`). A bit there stops a voter only once it changes an outcome.
+They are single fields in dozens of classes, each of which would need a sum. Java shows a program none of its references, so those can have none.
 No program can notice a bit that flips after its last check, as in a reply's buffer, or one in its own code. ECC memory covers all of this.

@@ -28,3 +28,6 @@ over all its segments, since false headers that overlap make a small file as cos
 so no salvage gives anything up, and a system property raises both limits. The scanner also skips to the next byte at which a header may begin.
 The tests are `DamagedLogTest.aSegmentThatWasLengthenedIsRefusedUntilItIsCutBack` and `falseHeadersThatOverlapAreNotAllChecked`.
 A forged log still costs each of its rounds a few seconds. A lane stops if eight appends of the largest size race for one segment, until the property is raised.
+
+**Any number of endless rounds.** One more than a queue has slots still stopped it, though no input is known that makes one. A queue now opens a further slot whenever every round that holds one is overlong and a minute old, and half of the heap is free.
+So a backlog of large folds gains at most one slot a minute, and none once it fills the heap. The test is `SchedulerTest.norDoMoreOfThemThanItHasSlots`.

@@ -30,6 +30,7 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -488,6 +489,34 @@ class KafkaLongIT extends LogStoreContract {
 
         assertThat(anotherProcess().log(events.table(), events.source()).join(2, 1))
                 .isEqualTo(LaneVector.of(10));
+    }
+
+    @Test
+    void anUnchangedBoardCostsOneRequestAndEveryChangeShowsAtOnce() throws Exception {
+        Board board = log.board();
+        Board ofAnother = anotherProcess().log(events.table(), events.source()).board();
+        ofAnother.post("first", new byte[1]);
+        assertThat(board.read()).containsOnlyKeys("first");
+        StoreAnswers answers = StoreAnswers.ofThisThread();
+        await().pollInSameThread().atMost(PATIENCE).until(() -> {
+            long before = answers.count();
+            assertThat(board.read()).containsOnlyKeys("first");
+            return answers.count() == before + 1;
+        });
+
+        loseTheHolds();
+        anotherProcess().log(events.table(), events.source()).board().post("other", new byte[1]);
+        assertThatThrownBy(board::read).hasMessageContaining("created again");
+
+        Board anew = log.board();
+        assertThat(anew.read()).containsOnlyKeys("other");
+        anotherProcess().log(events.table(), events.source()).board().post("more", new byte[1]);
+        assertThat(anew.read()).containsOnlyKeys("other", "more");
+
+        admin.deleteRecords(Map.of(new TopicPartition("fedcat-holds." + topic, 0), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+        assertThatThrownBy(anew::read).hasMessageContaining("first records were deleted");
     }
 
     private void loseTheHolds() throws Exception {
