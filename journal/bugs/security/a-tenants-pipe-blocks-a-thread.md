@@ -10,7 +10,9 @@ Recorded in the known issues, and shown by a script.
 
 **What we looked at.** SQLite lets a program replace its `open`, through `sqlite3_vfs_find`. The driver's library exports only its JNI functions, so nothing can call that.
 Opening a pipe for writing too never blocks, but SQLite chooses its own flags. A watchdog cannot wake the thread by opening the pipe's other end, since the tenant can unlink it.
-A fix needs a build of SQLite of our own, or a process for each tenant.
+A signal to that one thread does wake it: in a trial with SQLite and an unlinked pipe, the call returned at once, since a restarted `open` looks the path up again.
+But Java 17 cannot signal a thread without a native library, which every engine's plugin would then carry, and a pipe that stays in place must still be found and opened. That was not built.
+The other fixes are a build of SQLite of our own, or a process for each tenant.
 
 **What was built.** `PipeWatch` asks Linux whether a thread that is opening a tenant's file waits for a pipe, and then refuses that tenant's directory to all other threads.
 So a tenant stops its own tables, and cannot take one thread after another. The first thread still waits, with any that entered beside it.

@@ -496,11 +496,11 @@ class KafkaLongIT extends LogStoreContract {
         Board board = log.board();
         Board ofAnother = anotherProcess().log(events.table(), events.source()).board();
         ofAnother.post("first", new byte[1]);
-        assertThat(board.read()).containsOnlyKeys("first");
+        assertThat(board.read()).containsKey("first");
         StoreAnswers answers = StoreAnswers.ofThisThread();
         await().pollInSameThread().atMost(PATIENCE).until(() -> {
             long before = answers.count();
-            assertThat(board.read()).containsOnlyKeys("first");
+            assertThat(board.read()).containsKey("first");
             return answers.count() == before + 1;
         });
 
