@@ -32,7 +32,7 @@ public enum MessageType {
     HEALTH,
     /** A voter's call to a voter that it cannot reach, which the receiver passes on. */
     RELAY,
-    /** A voter's question about the sender of a Raft message: who are your voters? Or else its {@link Introductions}. */
+    /** A voter's question about the sender of a Raft message: who are your voters? Or else the signed words that introduce it. */
     VOTERS,
     /** An operator's raise of the format level, passed on to the leader. */
     RAISE_LEVEL;

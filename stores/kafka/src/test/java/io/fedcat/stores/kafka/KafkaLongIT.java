@@ -58,12 +58,15 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -513,10 +516,17 @@ class KafkaLongIT extends LogStoreContract {
         anotherProcess().log(events.table(), events.source()).board().post("more", new byte[1]);
         assertThat(anew.read()).containsOnlyKeys("other", "more");
 
-        admin.deleteRecords(Map.of(new TopicPartition("fedcat-holds." + topic, 0), RecordsToDelete.beforeOffset(1)))
-                .all()
-                .get();
-        assertThatThrownBy(anew::read).hasMessageContaining("first records were deleted");
+        ConfigResource holds = new ConfigResource(ConfigResource.Type.TOPIC, "fedcat-holds." + topic);
+        AlterConfigOp deleting =
+                new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(holds, List.of(deleting))).all().get();
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .untilAsserted(() -> admin.deleteRecords(
+                                Map.of(new TopicPartition(holds.name(), 0), RecordsToDelete.beforeOffset(1)))
+                        .all()
+                        .get());
+        assertThatThrownBy(anew::read).hasMessageContaining("cleanup.policy");
     }
 
     private void loseTheHolds() throws Exception {

@@ -1,4 +1,4 @@
-package io.fedcat.server.peer;
+package io.fedcat.server.trust;
 
 import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.model.codec.ByteReader;

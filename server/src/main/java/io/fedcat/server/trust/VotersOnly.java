@@ -1,4 +1,4 @@
-package io.fedcat.server.peer;
+package io.fedcat.server.trust;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +7,9 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.peer.MessageType;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Peers;
 import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.Position;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.fedcat.server.peer;
+package io.fedcat.server.trust;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
+import io.fedcat.server.peer.MessageType;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Peers;
 import io.fedcat.server.storage.DiskState;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;

@@ -1,4 +1,4 @@
-package io.fedcat.server.peer;
+package io.fedcat.server.trust;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +7,8 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.peer.MessageType;
+import io.fedcat.server.peer.Network;
 import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.Position;

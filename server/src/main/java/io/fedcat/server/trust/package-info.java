@@ -1,0 +1,2 @@
+/** With security, which nodes a voter takes for voters. */
+package io.fedcat.server.trust;
