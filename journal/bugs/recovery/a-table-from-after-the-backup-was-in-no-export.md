@@ -12,4 +12,4 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: newcomer/03.
 
 **Test.** `LaterDefinitionsIT.theRowsOfATableThatCameAfterTheBackupAreFoundByItsSuccessor`.
 
-**Cost.** One small file for each table, under `LOCATION/fedcat-tables/`. A table without a file store has no plate, so its rows are still not found.
+**Cost.** One small file for each table, under `LOCATION/fedcat-tables/`. A table without a file store has since got its plate in its row stores.

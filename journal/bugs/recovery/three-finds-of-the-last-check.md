@@ -2,7 +2,7 @@
 
 Date: 2027-01-07. Area: recovery. Status: fixed. Ids: N251, N252, N253.
 
-Bugs N251, N252 and N253, which are open. Found by the last independent check of the promises. No fix was tried, and the project has no test of them yet. None loses data or gives a wrong answer.
+Bugs N251, N252 and N253, each since fixed. Found by an independent check of the promises. None loses data or gives a wrong answer.
 
 - **N251,** [since fixed](../catalog/calls-did-not-outlast-a-fault.md). The Java client's `changesAfter`, with a wait of 1.5 s, failed after 6.5 s while two of seven nodes served and four refused slowly. That breaks promise 31.
   The likely cause is that `HedgeDelay.forCall` adds the whole wait for each node that it tries.

@@ -10,6 +10,6 @@ Found by an independent test of the fix for [inner fields](inner-fields-of-attac
 
 **Fix.** `InnerFields` refuses to guess which field is meant. `--map` settles it.
 
-**Test.** `AttachedFieldsTest`. It was not seen to fail without the fix.
+**Test.** `AttachedFieldsTest`. It fails on the sources from before the fix.
 
 **Cost.** Such a table keeps its snapshot until it is attached again.

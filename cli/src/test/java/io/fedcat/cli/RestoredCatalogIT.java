@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +98,44 @@ class RestoredCatalogIT {
 
             assertThat(table.run("table show TABLE --json").text())
                     .contains(dir.resolve(named + "/t/s").toString());
+        }
+    }
+
+    @Test
+    void laterSourcesAndALaterNamesakeOfADroppedTableAreFoundToo() throws IOException {
+        String source = "{name: %1$s, kind: %1$s, location: %2$s/%1$s%3$s}";
+        String definition = "{table: t.%s, columns: [{name: id, type: long}], sources: [%s]}";
+        Path first =
+                Files.writeString(dir.resolve("t.yaml"), definition.formatted("t", source.formatted("files", "t", "")));
+        Path namesake =
+                Files.writeString(dir.resolve("u.yaml"), definition.formatted("u", source.formatted("files", "u", "")));
+        List<String> later = new ArrayList<>(List.of("table create -f " + namesake));
+        for (String kind : List.of("log", "rows")) {
+            later.add("table attach TABLE -f "
+                    + Files.writeString(dir.resolve(kind + ".yaml"), source.formatted(kind, "t", ", lanes: 1")));
+        }
+        String old = " --store-dir " + dir.resolve("old");
+        Path rows = Files.writeString(dir.resolve("rows.csv"), "id\n1\n");
+        try (LocalCluster original = cluster("original").start()) {
+            BackedUpTable table = new BackedUpTable(original, dir, "t.t");
+            table.run("table create -f " + first + old).text();
+            table.run("table create -f " + namesake + old).text();
+            table.run("table drop t.u").text();
+            table.run("backup create " + dir.resolve("backup")).text();
+            later.forEach(command -> table.run(command + old).text());
+            table.run("ingest TABLE --source log " + rows).text();
+            table.run("ingest TABLE --source rows " + rows).text();
+        }
+        try (LocalCluster restored =
+                cluster("restored").restoring(dir.resolve("backup")).start()) {
+            BackedUpTable table = new BackedUpTable(restored, dir, "t.t");
+            table.run("backup check").text();
+
+            for (String command : later) {
+                table.run(command)
+                        .assertFailed(ExitCode.REFUSED, dir.resolve("old").toString());
+                table.run(command + old).text();
+            }
         }
     }
 

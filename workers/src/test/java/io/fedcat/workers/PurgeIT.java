@@ -236,6 +236,32 @@ class PurgeIT extends OnOwnCatalog {
     }
 
     @Test
+    void itIsStuckWhileAKeptFileHasWhatACorrectionReplaced() {
+        shipments.ingest(ROWS, 3);
+        backUp();
+        shipments.move(ROWS, FILES);
+        restoreAndCheck();
+        shipments.correct(Shipments.setStatus(1, "public"));
+
+        assertThat(purge().stuck()).anyMatch(why -> why.contains("in 'files'") && why.contains("backup discard"));
+    }
+
+    @Test
+    void itNamesALogThatHasTheFirstRecordOfASalvagedRow() throws IOException {
+        shipments.ingest(LOG, 3);
+        shipments.move(LOG, FILES);
+        Files.delete(Volumes.filesIn(dir.resolve(FILES), "/data/.*parquet$").get(0));
+        shipments.produce(1);
+        Exported.recovery(shipments).salvage(null).run(true);
+        export().ingestInto(ROWS);
+        shipments.move(ROWS, FILES);
+        delete(1);
+
+        assertThat(new Purge(shipments.context("operator")).round().unreachable())
+                .anyMatch(what -> what.contains("the log 'log' may have the first records"));
+    }
+
+    @Test
     void itWritesNoFileAgainForLaterDeaths() {
         insert("plain", LongStream.range(0, 20).toArray());
         delete(0);

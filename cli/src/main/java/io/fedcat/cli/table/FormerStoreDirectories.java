@@ -10,6 +10,7 @@ import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
@@ -25,7 +26,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +62,49 @@ public final class FormerStoreDirectories {
 
     /** The one in which a table of this name had these sources, if a restore has lost that table. */
     static Optional<Path> ofLost(FedcatClient catalog, TableName name, List<SourceSpec> sources, @Nullable Path given) {
+        CatalogTag tag = Blocking.await(catalog.catalogTag());
+        if (tag.restoredAt() == 0) {
+            return Optional.empty();
+        }
+        long newest = newestRemembered(catalog, name);
+        if (newest >= tag.restoredAt()) {
+            return Optional.empty();
+        }
+        // A table that was dropped must not get the rows of its log back.
+        BiPredicate<Stores, Tenancy> hadTheTable = (stores, tenancy) -> tenancy.kind() == SourceKind.LOG
+                ? newest == 0 && wasHeldBefore(tag.restoredAt(), stores, tenancy)
+                : stores.namePlates(tenancy).all().values().stream()
+                        .anyMatch(plate -> newest < plate.tableId() && plate.tableId() < tag.restoredAt());
+        return find(catalog, name, sources, given, hadTheTable);
+    }
+
+    /** The one in which this table, or a lost one of its name, had this source, if a restore has lost its attachment. */
+    static Optional<Path> ofLostSource(FedcatClient catalog, TableName name, SourceSpec source, @Nullable Path given) {
+        long restoredAt = Blocking.await(catalog.catalogTag()).restoredAt();
+        if (restoredAt == 0 || StoreDirectory.isAbsolute(source.location())) {
+            return Optional.empty();
+        }
+        Table table = Blocking.await(catalog.cut(name)).table();
+        BiPredicate<Stores, Tenancy> hadTheSource = (stores, tenancy) -> tenancy.kind() == SourceKind.LOG
+                ? isForgotten(catalog, tenancy) && wasHeldBefore(restoredAt, stores, tenancy)
+                : Stream.concat(Stream.of(table.id()), stores.namePlatesAround(table).keySet().stream())
+                        .anyMatch(id -> id < restoredAt && hasDirectory(tenancy, id));
+        return find(catalog, name, List.of(source), given, hadTheSource);
+    }
+
+    private static Optional<Path> find(
+            FedcatClient catalog,
+            TableName name,
+            List<SourceSpec> sources,
+            @Nullable Path given,
+            BiPredicate<Stores, Tenancy> wasUsed) {
         List<SourceSpec> relative = sources.stream()
                 .filter(source -> !StoreDirectory.isAbsolute(source.location()))
                 .toList();
-        CatalogTag tag = Blocking.await(catalog.catalogTag());
-        if (relative.isEmpty() || tag.restoredAt() == 0 || isRemembered(catalog, name)) {
+        if (relative.isEmpty()) {
             return Optional.empty();
         }
+        CatalogTag tag = Blocking.await(catalog.catalogTag());
         Stream<Path> formers = given != null
                 ? Stream.concat(Stream.of(given), notedIn(given))
                 : Blocking.await(catalog.cluster()
@@ -87,7 +126,7 @@ public final class FormerStoreDirectories {
                             new Location(former.resolve(source.location())
                                     .normalize()
                                     .toString())))
-                    .anyMatch(tenancy -> wasUsedBefore(tag.restoredAt(), stores, tenancy));
+                    .anyMatch(tenancy -> wasUsed.test(stores, tenancy));
             Optional<Path> found = formers.map(former -> former.toAbsolutePath().normalize())
                     .filter(hadTheTable)
                     .findFirst();
@@ -99,7 +138,7 @@ public final class FormerStoreDirectories {
                                         && hadTheTable.test(former))
                         .ifPresent(former -> {
                             throw ExitCode.REFUSED.failure(
-                                    "expected a --store-dir, since a table %s that the restore has lost had stores in %s. Name that directory to find its rows, or else another"
+                                    "expected a --store-dir, since %s had stores in %s that the restore has lost. Name that directory to find their rows, or else another"
                                             .formatted(name, former));
                         });
             }
@@ -107,10 +146,20 @@ public final class FormerStoreDirectories {
         }
     }
 
-    private static boolean wasUsedBefore(long restoredAt, Stores stores, Tenancy tenancy) {
-        if (tenancy.kind() != SourceKind.LOG) {
-            return stores.namePlates(tenancy).all().values().stream().anyMatch(plate -> plate.tableId() < restoredAt);
+    /** Whether a row store or file store has the directory of a table's source, which is at most one level down. */
+    private static boolean hasDirectory(Tenancy place, long tableId) {
+        String name = new Tenancy(
+                        place.catalogId(), place.table(), tableId, place.source(), place.kind(), place.location())
+                .directoryName();
+        Path store = place.location().path();
+        try (Stream<Path> below = Files.list(store)) {
+            return Stream.concat(Stream.of(store), below).anyMatch(parent -> Files.isDirectory(parent.resolve(name)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean wasHeldBefore(long restoredAt, Stores stores, Tenancy tenancy) {
         Retention.Departed log = new Retention.Departed(
                 0, 0, 0, tenancy.source(), SourceKind.LOG, tenancy.location().text());
         return ((LogStore) stores.open(tenancy.catalogId(), tenancy.table(), log))
@@ -127,13 +176,27 @@ public final class FormerStoreDirectories {
         }
     }
 
-    /** A table that was dropped must not get the rows of its log back. */
-    private static boolean isRemembered(FedcatClient catalog, TableName name) {
+    /** A log that was detached must not give its rows again. */
+    private static boolean isForgotten(FedcatClient catalog, Tenancy log) {
+        return Blocking.await(catalog.retention(log.table())
+                .thenApply(retention -> Stream.concat(
+                                retention.stores().stream().map(Retention.Store::location),
+                                retention.departed().stream().map(Retention.Departed::location))
+                        .noneMatch(log.location().text()::equals))
+                .exceptionally(mayNotAsk -> false));
+    }
+
+    /** The highest id among the tables of this name that the catalog remembers, or 0. */
+    private static long newestRemembered(FedcatClient catalog, TableName name) {
         try {
             Retention retention = Blocking.await(catalog.retention(name));
-            return !retention.stores().isEmpty() || !retention.departed().isEmpty();
+            return LongStream.concat(
+                            retention.stores().stream().mapToLong(Retention.Store::tableId),
+                            retention.departed().stream().mapToLong(Retention.Departed::tableId))
+                    .max()
+                    .orElse(0);
         } catch (CatalogException e) {
-            return e.code() != ErrorCode.UNKNOWN_TABLE;
+            return e.code() == ErrorCode.UNKNOWN_TABLE ? 0 : Long.MAX_VALUE;
         }
     }
 

@@ -32,14 +32,22 @@ final class StoreDirectory {
     /** Gives the sources of a table that a restore has lost the locations that they had. */
     List<SourceSpec> asBeforeARestore(FedcatClient catalog, TableName name, List<SourceSpec> sources) {
         return FormerStoreDirectories.ofLost(catalog, name, sources, directory)
-                .map(former -> sources.stream()
-                        .map(source -> isAbsolute(source.location())
-                                ? source
-                                : source.at(former.resolve(source.location())
-                                        .normalize()
-                                        .toString()))
-                        .toList())
+                .map(former ->
+                        sources.stream().map(source -> in(former, source)).toList())
                 .orElse(sources);
+    }
+
+    /** The same for a source whose attachment a restore has lost. */
+    SourceSpec asBeforeARestore(FedcatClient catalog, TableName name, SourceSpec source) {
+        return FormerStoreDirectories.ofLostSource(catalog, name, source, directory)
+                .map(former -> in(former, source))
+                .orElse(source);
+    }
+
+    private static SourceSpec in(Path directory, SourceSpec source) {
+        return isAbsolute(source.location())
+                ? source
+                : source.at(directory.resolve(source.location()).normalize().toString());
     }
 
     static boolean isAbsolute(String location) {

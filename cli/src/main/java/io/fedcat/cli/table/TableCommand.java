@@ -219,7 +219,13 @@ public final class TableCommand extends CatalogCommand {
                     Map<Integer, Long> newFrom,
             @Mixin NoticeOption notice)
             throws IOException {
-        SourceSpec given = file.read(SourceSpec.class);
+        SourceSpec read = file.read(SourceSpec.class);
+        SourceSpec given = stores.asBeforeARestore(catalog(), name, read);
+        if (!given.equals(read)) {
+            note(
+                    "a restore has lost this source, which gets its former location. For its rows: fedcat backup export %s DIR"
+                            .formatted(name));
+        }
         if (stores.isUsedLog(given, this::clusterId)) {
             throw usedLog(given);
         }

@@ -46,7 +46,10 @@ final class Corrected {
                     "the row store holds what corrections replaced until the horizon has passed. It is at version %d, and the last one was at %d"
                             .formatted(retention.horizon(), version));
         }
-        found.sources(SourceKind.ROWS).forEach(found::noteKept);
+        // A restore may have taken back the row's move into the files.
+        table.sources().stream()
+                .filter(source -> source.kind() != SourceKind.LOG && !source.showsAttachedTable())
+                .forEach(found::noteKept);
         long cached = TableCache.homeOf(table)
                 .map(home -> eraseFromCache(
                         found.stores(), table, found.stores().files(table, home).cache(), retention.horizon()))

@@ -1,5 +1,6 @@
 package io.fedcat.workers.purge;
 
+import io.fedcat.engines.splits.SalvageNote;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.retention.Retention;
@@ -52,12 +53,14 @@ final class LeftInLanes {
         long[] shown = new long[source.lanes().count()];
         long pinned = 0;
         long untrimmed = 0;
+        boolean hasMovedRecords = false;
         for (int lane = 0; lane < shown.length; lane++) {
             LaneRange range = LaneRange.shownBy(source, lane);
             long oldest = Math.max(first.get(lane), lane < retained.size() ? retained.get(lane) : 0);
             shown[lane] = dead.countIn(source.name(), range);
             pinned += countIn(source, lane, oldest, range.from());
             untrimmed += countIn(source, lane, first.get(lane), Math.min(oldest, range.from()));
+            hasMovedRecords |= first.get(lane) < range.from();
         }
         noteShown(found, source, shown);
         noteMoved(found, source, pinned);
@@ -67,7 +70,17 @@ final class LeftInLanes {
                                     + " and a local log when all of their segment has moved")
                             .formatted(untrimmed, source.name()));
             found.noteKept(source);
+        } else if (hasMovedRecords && !dead.isEmpty() && mayHaveTakenRowsAgain(found.table())) {
+            found.unreachable(
+                    "the log '%s' may have the first records of rows that were ingested again after a restore or a salvage, until it loses those records"
+                            .formatted(source.name()));
+            found.noteKept(source);
         }
+    }
+
+    /** Such rows have new origins, which do not lead to their first records. */
+    private boolean mayHaveTakenRowsAgain(Table table) {
+        return table.restoredAt() > 0 || SalvageNote.tagOf(context.client(), table.name()) != 0;
     }
 
     private long countIn(Source log, int lane, long from, long to) {
