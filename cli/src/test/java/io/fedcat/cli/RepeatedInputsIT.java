@@ -282,6 +282,8 @@ class RepeatedInputsIT extends LoadedTables {
 
         assertThat(load(loaded, write("in/b.csv", "id\n2\n")).text()).startsWith("Loaded 1 row");
         assertThat(load(home.resolve("in")).text()).startsWith("Loaded 0 rows");
+        load(loaded, write("copy/port=Busan/a.csv", "id\n1\n"), "--again=redo")
+                .assertFailed(ExitCode.REFUSED, "--copies");
         assertThat(run("ingest", table, ingested).err()).contains("--skip 50000");
         // That release kept the quotes too.
         setNote("ingest-quoted", """
@@ -359,6 +361,22 @@ class RepeatedInputsIT extends LoadedTables {
         load(next, "--copies=load").text();
         load(home.resolve("in")).text();
         assertThat(sql(COUNTS)).containsExactly("2,1");
+    }
+
+    @Test
+    void aCopyStaysOneUnderANewName() throws IOException {
+        create("id long", "").text();
+        Path in = home.resolve("in");
+        load(write("in/b.csv", "id\n1\n")).text();
+        Path copy = write("in/a.csv", "id\n1\n");
+        sql("DELETE FROM @");
+
+        load(in, "--again=first").assertFailed(ExitCode.REFUSED, "a.csv equals");
+        load(in, "--again=first", "--copies=skip").text();
+        load(in, "--again=first", "--copies=skip").text();
+        assertThat(sql(COUNTS)).containsExactly("1,1");
+        assertThat(load(copy, "--again=alone").text()).startsWith("Loaded 1 row");
+        assertThat(load(in, "--again=both").text()).startsWith("Loaded 2 rows");
     }
 
     @Test

@@ -133,6 +133,11 @@ final class FileHistory {
         return counting(file).isPresent();
     }
 
+    /** Whether a load under any name has taken the file on. */
+    boolean hasEntryOf(LoadedFile file) {
+        return matches.containsKey(file);
+    }
+
     /** It is equal for files that give the same rows. */
     String rowsOf(LoadedFile file) {
         return wholeOf(file).byValues();

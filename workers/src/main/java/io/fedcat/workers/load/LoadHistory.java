@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +89,17 @@ public final class LoadHistory {
                 all.stream().collect(Collectors.groupingBy(Section::file, LinkedHashMap::new, Collectors.toList()));
         Map<String, LoadedFile> known = new HashMap<>();
         input.keySet().stream().filter(this::isKnown).forEach(file -> known.putIfAbsent(files.rowsOf(file), file));
+        // A new name after --again brings the loaded files in once more, but not the copies that lie beside them.
+        SectionHistory unnamed = options.again() == null
+                ? sections
+                : new SectionHistory(says.loaded(), says.unfinished(), all, schema, null);
+        Predicate<LoadedFile> wasLoaded =
+                file -> files.hasEntryOf(file) || unnamed.doneOf(requireNonNull(input.get(file))) > 0;
+        Map<String, LoadedFile> earlier = new HashMap<>();
+        input.keySet().stream().filter(wasLoaded).forEach(file -> earlier.putIfAbsent(files.rowsOf(file), file));
         for (LoadedFile file : input.keySet()) {
-            LoadedFile original = known.get(files.rowsOf(file));
+            String rows = files.rowsOf(file);
+            LoadedFile original = known.getOrDefault(rows, wasLoaded.test(file) ? null : earlier.get(rows));
             if ((original != null || files.equalsALoadedOne(file))
                     && !isKnown(file)
                     && options.copies() != Load.Copies.LOAD) {
