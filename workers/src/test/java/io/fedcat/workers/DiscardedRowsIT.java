@@ -9,6 +9,7 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.hold.Board;
 import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Volumes;
@@ -81,8 +82,11 @@ class DiscardedRowsIT extends OnOwnCatalog {
         shipments.ingest(source, 2);
         shipments.move(source, FILES);
         discard();
-        for (Path note : Volumes.filesIn(dir, "places-discarded-")) {
-            Files.delete(note);
+        for (Source each : shipments.table().sources()) {
+            Board board = shipments.stores().open(shipments.table(), each).noticeBoard();
+            board.remove(board.read().keySet().stream()
+                    .filter(name -> name.startsWith("places-discarded-"))
+                    .toList());
         }
         if (isOneDeleted) {
             delete(0);
