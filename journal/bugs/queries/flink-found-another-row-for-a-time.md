@@ -12,6 +12,7 @@ Found by an independent test of the clients and connectors.
 The front reads the column of unmarked files, up to 256 MiB of them, and beyond that refuses Flink unread, so that no other engine waits. A merge encodes unmarked files again.
 
 **What remains.** If the table holds only whole seconds, that constant still finds 01:02:03. The front never sees the constant, so it could only refuse Flink every table with a time.
+That [refusal by value](../../runs/refusals-by-value.md) was built, and failed the sound queries of such a table too.
 
 **Planning in the front was tried,** to see the constant. A proxy set `scan-planning-mode=server` in the table's reply. For `TIME '01:02:03'`, Flink then sent the filter. For `TIME '01:02:03.5'` it sent
 `"filter":true`, as for no filter, so the front would have to list the same files as for a query that must get the row. In the same run, `SELECT opens = TIME '01:02:03.5'` was false for the row that `WHERE` let pass.

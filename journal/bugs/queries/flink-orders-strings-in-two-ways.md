@@ -19,7 +19,7 @@ those from U+E000 to U+FFFF. Called directly, it put `😀` after `Ａ`, and bef
 No bound hides the row: the comparison of bytes finds it in the same file, and `SELECT s > 'Ａ'` is true for the row that `WHERE` drops.
 
 **Why nothing changes.** `VALUES` fails with no file or statistic at all, and the front never sees a filter. It could only refuse Flink, [as it does for -0.0](flink-lost-negative-zero.md).
-But not knowing the constant, it would have to refuse every table with an emoji or any other character from U+E000 on, and to read every string of the attached files to find them. That was not built.
+But not knowing the constant, it would have to refuse every table with an emoji or any other character from U+E000 on, and to read every string of the attached files to find them. That [refusal by value](../../runs/refusals-by-value.md) was built, and failed even `count(*)` of such a table.
 [The guide](../../../docs/iceberg-rest.md#values-that-flink-gets-wrong) gives the filter that works.
 
 **Other metadata was tried,** through a proxy, on 2027-01-09.

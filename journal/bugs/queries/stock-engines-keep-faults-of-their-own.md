@@ -6,13 +6,13 @@ Found by independent tests of the engines.
 
 **How it showed.** PyIceberg lets a null pass `NOT IN`, and fails on an empty result with an inner UUID. Polars panics on a filter of a date inside a struct. With default settings, Spark answers from its first cut.
 
-**Cause.** Each does so on a plain Iceberg table too. The scripts show that for the first three. Spark, with a Hadoop catalog, went on counting 0 rows after another catalog had inserted one.
+**Cause.** Each does so on a plain Iceberg table too. The scripts show that. Spark, with a Hadoop catalog, went on counting 0 rows after another catalog had inserted one.
 
 **What was tried.**
 
 - **Planning PyIceberg's scans in the front.** `/v1/config` can turn on `rest-scan-planning-enabled`, and the front would then see each filter. A trial passed plans through PyIceberg 0.11.1's own code for such replies.
   That code drops the bounds, and a filtered Polars query then failed with an `AttributeError`. Worse, the request names no snapshot, so the files could be of another cut than the loaded schema. The setting holds for a whole catalog.
-- **`NOT IN`** becomes Arrow's `~is_in`, which is true of a null whatever the file. A refusal would meet every table that has a null.
+- **`NOT IN`** becomes Arrow's `~is_in`, which is true of a null whatever the file. A [refusal by value](../../runs/refusals-by-value.md) was built, and failed every scan of a table that has a null.
   Other files were tried on a plain table: nulls in a file of their own, a file without the column, and a partition whose value is null. All three rows passed.
 - **Spark's cache.** A proxy put `cache-enabled=false` and `cache.expiration-interval-ms=0` in the defaults and overrides of `/v1/config`, in the reply's `config` and in the table's properties. Spark's second query still sent no request.
   `SparkCatalog` reads only its own options, and sends neither, so a refusal cannot tell a sound installation from this one.

@@ -14,6 +14,9 @@ A second attempt is in 9068b727, and was taken out again. In a table with a key,
 An independent test found that a hung lake then stopped the publisher, and that a row which differed only in an added column was taken for the lake's. Both are worse than the bug.
 Another attempt needs a deadline for the lake, beyond which rows would pass unchecked, and must count absent columns as null. Loads and `INSERT` were not covered.
 
+A third attempt left the workers alone, and had each query compare the keys. That [refusal by value](../../runs/refusals-by-value.md) closed the table after an ordinary event, also to the `DELETE` that would open it, and made every query read all keys of the lake.
+Nor can a query leave the double out: keys need not be unique, so an equal row that is meant looks exactly the same.
+
 **Test.** `AttachedTableIT.aFollowerTakesNoSnapshotThatRepeatsARowOfTheLog`.
 
 **Cost.** Each snapshot reads the other sources' keys within the new files' bounds. With random keys, or none, that is all of their rows.

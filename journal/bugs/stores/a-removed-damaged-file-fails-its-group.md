@@ -8,4 +8,8 @@ Date: 2027-01-09. Area: stores. Status: open. Ids: outside/96.
 
 **Cause.** `SnapshotSums.changedSince` subtracts the checksum that the removed file has now, and not the one that it had. The sum of its group then fits no files. In a table of 2,048 files, most have another in their group.
 
-**Test.** `harness/known-issues/outside/96-a-removed-damaged-file-fails-its-group.py`.
+**Why it stays open.** One sum cannot say which file of its group has changed. A change of the same amount in the file that stays gives the same numbers, and to take the group anew would then turn an error into a wrong answer.
+A second, weighted sum would name the file. But it would double what each cut carries, and the follower would have to read a whole group for each file that leaves it, which after a compaction is the whole lake. That was not built.
+The error now names this case, and the way on: `--replace --no-checksums`, and then `--replace`.
+
+**Test.** The script `outside/96`.

@@ -16,5 +16,7 @@ Found by an independent test of the clients and connectors, at b23ec63d.
 
 **Cost.** None.
 
-**What is left.** A query that needs such a map still fails, although Parquet says that the last value counts. DuckDB fails while it scans, before any expression could mend the map, and SQL gives it attached files directly.
-So the attachment would have to read every map to find such files, and send them through Java. That was not built. The script is `outside/56`.
+**The map itself** failed its query, although Parquet says that the last value counts. DuckDB scans such a map, but does not cast it. After a failure, a file with a map is now read on from the same row, with only the last entry of each key.
+The test is `theLastValueOfARepeatedKeyCounts`.
+
+**What is left.** The query still fails if the file's map has another type than the column's, as after a widening, for DuckDB then casts it inside the scan. The decoder for `BYTE_STREAM_SPLIT` refuses it too. The script is `outside/56`.

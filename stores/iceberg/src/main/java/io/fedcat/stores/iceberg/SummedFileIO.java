@@ -102,7 +102,7 @@ record SummedFileIO(FileIO io, ManifestCache cache, long snapshotId, ManifestLis
             }
         }
         throw new MissingDataException(
-                "expected the attached file %s%s to match the checksum that was taken when it was attached; found it damaged. Restore it from a copy. If it is sound, attach the table again with --replace --no-checksums, and then with --replace alone"
+                "expected the attached file %s%s to match the checksum that was taken when it was attached; found it damaged. Restore it from a copy. If it is sound, as when the owner has removed a damaged file that shared this checksum, attach the table again with --replace --no-checksums, and then with --replace alone"
                         .formatted(
                                 path,
                                 group.size() == 1 ? "" : ", together with " + group.subList(1, group.size()) + ","));

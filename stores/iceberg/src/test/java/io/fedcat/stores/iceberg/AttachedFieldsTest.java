@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -266,8 +267,38 @@ class AttachedFieldsTest {
     }
 
     @Test
+    void theLastValueOfARepeatedKeyCounts() throws Exception {
+        Type dues = Types.MapType.ofOptional(4, 5, Types.StringType.get(), Types.IntegerType.get());
+        create(Types.ListType.ofOptional(3, dues), "list<map<string, int>>");
+        int rows = 200_000;
+        DataFile file = theirs.file(
+                "a.parquet",
+                "",
+                "unnest(range(%s)) id, CASE WHEN id > 0 THEN [MAP {'first': id::int, if(id = 150000, 'other', 'tug'): -1}, null] END AS route"
+                        .formatted(rows),
+                ", COMPRESSION uncompressed, FIELD_IDS {%s}"
+                        .formatted(IDS.formatted("element: {__duckdb_field_id: 3, key: 4, value: 5}")));
+        theirs.table()
+                .newAppend()
+                .appendFile(DataFiles.builder(PartitionSpec.unpartitioned())
+                        .copy(file)
+                        .withRecordCount(rows)
+                        .build())
+                .commit();
+        Path path = directory.resolve("data/a.parquet");
+        String sound = Files.readString(path, StandardCharsets.ISO_8859_1);
+        Files.writeString(path, sound.replace("other", "first"), StandardCharsets.ISO_8859_1);
+
+        List<String> routes = attach();
+
+        assertThat(Set.copyOf(routes)).hasSize(rows);
+        assertThat(routes.stream().filter(route -> !route.contains("tug")))
+                .containsExactly("[{first=-1}, null]", "null");
+    }
+
+    @Test
     void aMapThatRepeatsAKeyFailsNoOtherFile() throws Exception {
-        create(Types.MapType.ofOptional(3, 4, Types.StringType.get(), Types.IntegerType.get()), "map<string, int>");
+        create(Types.MapType.ofOptional(3, 4, Types.StringType.get(), Types.IntegerType.get()), "map<string, long>");
         DataFile file = theirs.file(
                 "a.parquet",
                 "",

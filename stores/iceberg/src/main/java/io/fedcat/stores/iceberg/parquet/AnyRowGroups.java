@@ -290,7 +290,7 @@ public final class AnyRowGroups implements ParquetFiles.Groups {
         }
     }
 
-    private static boolean hasMap(ColumnType type) {
+    static boolean hasMap(ColumnType type) {
         return type instanceof NestedType.MapOf || type.children().stream().anyMatch(child -> hasMap(child.type()));
     }
 }

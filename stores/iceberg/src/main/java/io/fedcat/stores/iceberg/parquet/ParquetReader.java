@@ -43,6 +43,7 @@ public final class ParquetReader implements BatchReader.Filler {
     private int rowInChunk;
     private long position;
     private boolean checkedAgain;
+    private boolean mayRepeatKeys;
 
     public static BatchReader open(FileIO io, DataFile file, Projection projection) {
         return open(io, file, FileField.of(projection));
@@ -123,12 +124,31 @@ public final class ParquetReader implements BatchReader.Filler {
         checkedAgain = true;
     }
 
-    /** The driver takes an error among its chunks for their end, so only the count of rows shows one. */
+    /** Hardly any map repeats a key, so that is allowed for only once the file has failed. */
     private List<DuckDBReadableVector> nextChunk() {
         try {
+            return fetch(false);
+        } catch (MissingDataException e) {
+            if (mayRepeatKeys || fields.stream().noneMatch(field -> AnyRowGroups.hasMap(field.type()))) {
+                throw e;
+            }
+            mayRepeatKeys = true;
+            return fetch(true);
+        }
+    }
+
+    /** The driver takes an error among its chunks for their end, so only the count of rows shows one. */
+    private List<DuckDBReadableVector> fetch(boolean anew) {
+        try {
+            if (anew && result != null) {
+                result.close();
+                result = null;
+            }
             if (result == null) {
-                String select = Sql.each(fields, ParquetReader::asReadable);
-                result = database.prepare("SELECT %s FROM %s".formatted(select, local.rowsAt(path, fields)))
+                String select = Sql.each(fields, this::asReadable);
+                result = database.prepare("SELECT %s FROM %s%s"
+                                .formatted(
+                                        select, local.rowsAt(path, fields), position == 0 ? "" : " OFFSET " + position))
                         .query();
             }
             if (!result.nextChunk()) {
@@ -155,10 +175,15 @@ public final class ParquetReader implements BatchReader.Filler {
     }
 
     /** The driver's chunks can give neither bytes nor UUIDs. */
-    private static String asReadable(FileField field) {
+    private String asReadable(FileField field) {
         return switch (field.type().kind()) {
             case BINARY -> "base64(%s)".formatted(Sql.name(field));
-            case NESTED -> DuckDbText.toText(Sql.name(field), field.type());
+            case NESTED ->
+                DuckDbText.toText(
+                        mayRepeatKeys
+                                ? StoredShape.withRepeatedKeys(field.type()).valueOf(Sql.name(field))
+                                : Sql.name(field),
+                        field.type());
             case UUID -> "CAST(%s AS VARCHAR)".formatted(Sql.name(field));
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING ->
                 Sql.asStored(field, Sql.name(field));

@@ -57,12 +57,32 @@ record StoredShape(String type, Optional<UnaryOperator<String>> conversion) {
         if (type instanceof NestedType.MapOf) {
             return new StoredShape(
                     "MAP(%s, %s)".formatted(first.type, parts.get(1).type),
-                    Optional.of(value -> "map_from_entries(list_transform(map_entries(%s), lambda %s: %s))"
-                            .formatted(value, item, packed(type, parts, item))));
+                    Optional.of(value -> "map_from_entries(list_transform(%s, lambda %s: %s))"
+                            .formatted(lastEntries(value, type), item, packed(type, parts, item))));
         }
         return new StoredShape(
                 "STRUCT(%s)".formatted(each(type, parts, (name, part) -> "\"%s\" %s".formatted(name, part.type))),
                 Optional.of(value -> unlessNull(value, packed(type, parts, value))));
+    }
+
+    /** A value in which a map may repeat a key. Parquet says that the last entry counts, and DuckDB casts no such map. */
+    static StoredShape withRepeatedKeys(ColumnType type) {
+        StoredShape shape = of(
+                type,
+                type.children().stream()
+                        .map(child -> withRepeatedKeys(child.type()))
+                        .toList());
+        return type instanceof NestedType.MapOf && shape.conversion.isEmpty()
+                ? new StoredShape(
+                        shape.type, Optional.of(value -> "map_from_entries(%s)".formatted(lastEntries(value, type))))
+                : shape;
+    }
+
+    private static String lastEntries(String map, ColumnType type) {
+        return """
+                CASE WHEN list_unique(map_keys(%1$s)) = cardinality(%1$s) THEN map_entries(%1$s)
+                ELSE list_filter(map_entries(%1$s), lambda "entry:%2$s", "place:%2$s":
+                    NOT list_contains(map_keys(%1$s)["place:%2$s" + 1:], struct_extract("entry:%2$s", 'key'))) END""".formatted(map, type.descendants().count());
     }
 
     String valueOf(String stored) {
