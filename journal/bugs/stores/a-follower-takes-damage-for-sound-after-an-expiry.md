@@ -8,4 +8,9 @@ Date: 2027-01-09. Area: stores. Status: open. Ids: outside/98.
 
 **Cause.** `SnapshotSums.takeAfter` takes all sums anew if the earlier manifest list is gone, as [its entry](a-flipped-bit-in-an-attached-page-goes-unnoticed.md) says. The limits name only damage from before fedcat first saw a file.
 
-**Test.** `harness/known-issues/outside/98-a-follower-takes-damage-for-sound-after-an-expiry.py`.
+**Fix, in part.** A manifest that the expired snapshot wrote gives its sequence number. If the files up to that number still have all of its rows, none has left, and the sums are carried over. That mends a table that is only appended to.
+
+**What is left.** If a file has left too, a sum that no longer fits may be of a damaged file, or of the one that left. The two look exactly alike, since only the expired manifests named that file.
+To refuse was tried first, and stopped sound tables' followers for good. The sums are also taken anew in Iceberg's format 1, with delete files, and once the owner has merged that manifest.
+
+**Test.** `AttachedTableIT.aReplacementTakesNoDamagedFileForSoundUnlessItIsTold`, and for the rest the script `outside/98`.

@@ -10,7 +10,7 @@ Date: 2027-01-09. Area: stores. Status: fixed. Ids: outside/95.
 
 **Fix.** A replacement by the same table at the same location carries the sums over as a follower does. To declare a file sound takes `--replace --no-checksums`, and then `--replace`.
 
-**What cannot be known.** A sum is of a group of files, which only the attached snapshot's manifests name. Once the owner has expired those, another sum may as well come from a file that left the group, so all files count as first seen.
+If the owner has expired the attached snapshot, that is [not always possible](a-follower-takes-damage-for-sound-after-an-expiry.md).
 
 **Test.** `AttachedTableIT.aReplacementTakesNoDamagedFileForSoundUnlessItIsTold`.
 

@@ -489,10 +489,14 @@ class AttachedTableIT extends OnOneNode {
             attach("--replace " + options).text();
             run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "--replace --no-checksums");
         }
+        IcebergTables.append(home, theirs, 5, "Aden");
+        theirs.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        attach("--replace --accept-other-rows").text();
+        run("sql --csv", "FROM port.calls").assertFailed(ExitCode.FAILED, "port=Tema");
 
         attach("--replace --no-checksums").text();
         attach("--replace").text();
-        assertThat(ids()).isEqualTo("1 2 3 4");
+        assertThat(ids()).isEqualTo("1 2 3 4 5");
     }
 
     /** Returns the sound bytes. */

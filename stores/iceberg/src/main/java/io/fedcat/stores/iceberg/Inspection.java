@@ -46,7 +46,7 @@ final class Inspection {
                         .filter(before ->
                                 before.tableUuid().equals(table.pointer().tableUuid()))
                         .flatMap(before -> Optional.ofNullable(before.sums())
-                                .map(sums -> files.takeAfter(new SnapshotSums(io, attached.id(), before), sums))))
+                                .map(sums -> files.takeAfter(attached.id(), before, sums))))
                 .orElseGet(files::take));
     }
 
@@ -85,9 +85,7 @@ final class Inspection {
         SnapshotSums files = new SnapshotSums(io, later.snapshotId(), later.pointer());
         FileSums sums = before.sums();
         return Optional.of(later.withSums(
-                sums == null
-                        ? files.takeIfQuick().orElse(null)
-                        : files.takeAfter(new SnapshotSums(io, attached.id(), before), sums)));
+                sums == null ? files.takeIfQuick().orElse(null) : files.takeAfter(attached.id(), before, sums)));
     }
 
     private ExistingTable of(String path, TableMetadata table, FooterSurvey footers, @Nullable String laterMetadata) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -55,14 +56,49 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
     }
 
     /** Reads only the files that came or went, so that damage to the others does not get into the sums. */
-    FileSums takeAfter(SnapshotSums earlier, FileSums ofEarlier) {
+    FileSums takeAfter(long earlierId, ManifestListPointer earlier, FileSums ofEarlier) {
         try {
-            return changedSince(earlier, ofEarlier);
+            return changedSince(new SnapshotSums(io, earlierId, earlier), ofEarlier);
         } catch (MissingDataException expired) {
-            // Nothing tells any more which files the sums were of. If it is this snapshot that lacks a file, that shows
-            // again.
-            return take();
+            // If it is this snapshot that lacks a file, that shows again.
+            return addedSince(earlierId, earlier)
+                    .map(paths -> plus(ofEarlier.byGroup(), paths))
+                    .orElseGet(this::take);
         }
+    }
+
+    /**
+     * Goes by this snapshot's manifests alone. It is empty unless they show that all files of the earlier one are still there,
+     * for nothing else tells which files its sums were of.
+     */
+    private Optional<Set<String>> addedSince(long earlierId, ManifestListPointer earlier) {
+        record Entry(String path, long rows, long sequence) {}
+        List<Listing> listings = listings();
+        // In Iceberg's format 1, every sequence number is 0.
+        long last = listings.stream()
+                .map(Listing::manifest)
+                .filter(manifest -> Objects.equals(manifest.snapshotId(), earlierId))
+                .mapToLong(ManifestFile::sequenceNumber)
+                .findAny()
+                .orElse(0);
+        if (last <= 0 || earlier.hasDeletes()) {
+            return Optional.empty();
+        }
+        List<Entry> stayed = listings.stream()
+                .flatMap(listing -> listing
+                        .bareFiles(file -> new Entry(
+                                file.location(),
+                                file.recordCount(),
+                                Objects.requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE)))
+                        .stream())
+                .filter(file -> file.sequence() <= last)
+                .toList();
+        if (stayed.stream().mapToLong(Entry::rows).sum() != earlier.rows()) {
+            return Optional.empty();
+        }
+        Set<String> added = pathsBeyond(Set.of());
+        stayed.forEach(file -> added.remove(pathOf(file.path())));
+        return Optional.of(added);
     }
 
     private FileSums changedSince(SnapshotSums earlier, FileSums ofEarlier) {
