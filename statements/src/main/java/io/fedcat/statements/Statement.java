@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -250,6 +251,17 @@ record Statement(
         return kind == Statements.Kind.INSERT && !byName && columns.isEmpty()
                 ? schema.columns()
                 : named(columns, schema);
+    }
+
+    /** Whether it is an INSERT of so many bare parameters, in their order, which names no column. */
+    boolean fillsByPlace(int parameters) {
+        String row = IntStream.rangeClosed(1, parameters)
+                .mapToObj(number -> "$" + number)
+                .collect(Collectors.joining(","));
+        return kind == Statements.Kind.INSERT
+                && columns.isEmpty()
+                && !byName
+                && others.replaceAll("\\s", "").equalsIgnoreCase("VALUES(" + row + ")");
     }
 
     static List<Column> named(List<String> names, Schema schema) {

@@ -149,6 +149,29 @@ public final class Statements {
         return rows;
     }
 
+    /**
+     * ADBC's bulk ingest sends an INSERT without columns, whatever its vectors are called.
+     *
+     * @param names those that a client gave to its parameters
+     * @throws QueryException if only its place says where one goes, and its name is that of another column
+     */
+    public void requireInOrder(String sql, List<String> names) {
+        Statement statement = Statement.parse(sql);
+        if (names.stream().allMatch(name -> name.startsWith("$")) || !statement.fillsByPlace(names.size())) {
+            return;
+        }
+        List<String> columns =
+                schemaOf(statement).columns().stream().map(Column::name).toList();
+        for (int place = 0; place < Math.min(names.size(), columns.size()); place++) {
+            String name = names.get(place);
+            if (!name.equalsIgnoreCase(columns.get(place)) && columns.stream().anyMatch(name::equalsIgnoreCase)) {
+                throw new QueryException(
+                        "expected values in the order of the table's columns, %.500s; found '%s' in the place of '%s'. Nothing was changed. Reorder them, or list the columns in an INSERT"
+                                .formatted(columns, name, columns.get(place)));
+            }
+        }
+    }
+
     private boolean hasIndependentRuns(Statement statement) {
         if (statement.kind() != Kind.INSERT) {
             return false;

@@ -427,6 +427,20 @@ class StatementsIT {
     }
 
     @Test
+    void valuesThatAreNamedAsOtherColumnsAreNotTakenByPlace() {
+        createRoutes("routes", "origin", "destination");
+        String bulk = "INSERT INTO port.routes VALUES (?, ?)";
+        List<String> swapped = List.of("Destination", "origin");
+
+        assertThatThrownBy(() -> statements.requireInOrder(bulk, swapped))
+                .hasMessageContaining("found 'Destination' in the place of 'origin'");
+        statements.requireInOrder(bulk, List.of("origin", "destination"));
+        statements.requireInOrder(bulk, List.of("from", "to"));
+        statements.requireInOrder("INSERT INTO port.routes VALUES ($2, $1)", swapped);
+        statements.requireInOrder("INSERT INTO port.routes (destination, origin) VALUES (?, ?)", swapped);
+    }
+
+    @Test
     void aPreparedInsertDoesNotFillANewTableOfTheSameName() {
         String sql = "INSERT INTO port.routes VALUES ('Santos', 'Busan')";
         createRoutes("first", "origin", "destination");

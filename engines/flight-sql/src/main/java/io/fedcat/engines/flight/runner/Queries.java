@@ -100,8 +100,11 @@ final class Queries {
         return statements;
     }
 
-    Statements.Prepared prepare(Caller caller, String sql) {
-        return newStatements(caller, sql).prepare(sql);
+    /** @param names see {@link Statements#requireInOrder}. There are none before values are bound. */
+    Statements.Prepared prepare(Caller caller, String sql, List<String> names) {
+        Statements statements = newStatements(caller, sql);
+        statements.requireInOrder(sql, names);
+        return statements.prepare(sql);
     }
 
     private Statements newStatements(Caller caller, String sql) {

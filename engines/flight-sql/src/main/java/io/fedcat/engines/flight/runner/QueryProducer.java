@@ -76,7 +76,7 @@ final class QueryProducer extends MetadataProducer {
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
         String sql = request.getQuery();
-        Statements.Prepared change = Statements.isStatement(sql) ? prepare(Caller.of(call), sql) : null;
+        Statements.Prepared change = Statements.isStatement(sql) ? prepare(Caller.of(call), sql, List.of()) : null;
         Description description = change == null ? describe(call, sql) : change.parameters();
         Statement statement = Statement.prepared(sql, description, change == null ? null : change.target());
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
@@ -137,7 +137,14 @@ final class QueryProducer extends MetadataProducer {
                     ? List.of(List.of())
                     : translating(() -> Parameters.rowsIn(
                             values, placeholders.types(), Caller.of(call).client(), MAX_RUNS));
-            answer(client, runs.isEmpty() ? DoPutUpdateResult.getDefaultInstance() : update(call, prepared, runs));
+            List<String> names = placeholders == null || runs.isEmpty()
+                    ? List.of()
+                    : values.getSchema().getFields().stream()
+                            .map(field -> String.valueOf(field.getName()))
+                            .toList();
+            answer(
+                    client,
+                    runs.isEmpty() ? DoPutUpdateResult.getDefaultInstance() : update(call, prepared, runs, names));
         };
     }
 
@@ -157,7 +164,8 @@ final class QueryProducer extends MetadataProducer {
         client.onCompleted();
     }
 
-    private DoPutUpdateResult update(CallContext call, Statement prepared, List<List<String>> runs) {
+    private DoPutUpdateResult update(
+            CallContext call, Statement prepared, List<List<String>> runs, List<String> names) {
         Caller caller =
                 prepared.target() == null ? Caller.of(call) : Caller.of(call).autocommitting();
         Statement.Placeholders placeholders = prepared.parameters();
@@ -165,7 +173,7 @@ final class QueryProducer extends MetadataProducer {
             if (runs.get(0).size() != placeholders.types().size()) {
                 throw Statuses.of(CallStatus.INVALID_ARGUMENT, "expected one value for each placeholder");
             }
-            if (!prepare(caller, prepared.template())
+            if (!prepare(caller, prepared.template(), names)
                     .parameters()
                     .parameterTypes()
                     .equals(placeholders.types())) {
@@ -204,8 +212,8 @@ final class QueryProducer extends MetadataProducer {
     }
 
     /** Drivers know a statement from a query by its lack of columns. */
-    private Statements.Prepared prepare(Caller caller, String sql) {
-        Statements.Prepared prepared = translating(() -> queries.prepare(caller, sql));
+    private Statements.Prepared prepare(Caller caller, String sql, List<String> names) {
+        Statements.Prepared prepared = translating(() -> queries.prepare(caller, sql, names));
         Description found = prepared.parameters();
         return new Statements.Prepared(
                 new Description(List.of(), found.parameterTypes(), found.cast(), found.castToBigint(), found.shape()),
@@ -218,7 +226,7 @@ final class QueryProducer extends MetadataProducer {
         Statement statement = Statement.of(query.getPreparedStatementHandle());
         // JDBC 18 runs every PreparedStatement as a query, unless it is a batch.
         if (Statements.isStatement(statement.template())) {
-            update(call, statement, List.of(statement.constants()));
+            update(call, statement, List.of(statement.constants()), List.of());
             return new FlightInfo(new Schema(List.of()), descriptor, List.of(), -1, -1);
         }
         List<ResultColumn> columns = columnsOf(statement, call);
