@@ -4,5 +4,5 @@ Cause: the catalog's own counters have no checksum. The control flips none."""
 
 from common import CONTROL, Program, bug, cannot_tell, fine
 
-said = Program("StateMachine", "flip", 0 if CONTROL else 64).line()
+said = Program("StateMachine", 0 if CONTROL else 64).line()
 (fine if said == "version 1" or "checksum" in said else bug if said.startswith("version") else cannot_tell)(said)

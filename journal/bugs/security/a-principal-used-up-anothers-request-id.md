@@ -1,6 +1,6 @@
 # A principal used up another's request id
 
-Date: 2027-01-09. Area: security. Status: open. Ids: suspects/55, suspects/18, K27.
+Date: 2027-01-09. Area: security. Status: fixed. Ids: suspects/55, suspects/18, K27.
 
 Recorded in the known issues, and shown by a script.
 
@@ -16,5 +16,7 @@ Ids of each principal's own would have been simpler, but would break promise 6.1
 
 **Cost.** With security, each voter hashes each request, and an outcome takes up to 10 more bytes. Not measured.
 
-**Still open** (`suspects/55`). An evicted outcome keeps 32 bits. Whoever knows an id in advance, searches 2^32 hashes and floods the outcomes can still have it answered `forgotten`. A flood alone does that to ids of over 30 s.
-The request has no effect, and the clients' own ids are random. Keeping all 64 bits would mend it. That changes a decision and the snapshot, so it needs a format level, and it halves the ids that the same memory holds. It was not built.
+**What that left** (`suspects/55`). An evicted outcome kept 32 bits. Whoever knew an id in advance, searched 2^32 hashes and flooded the outcomes could have it answered `forgotten`.
+From level 17 on it keeps all 64. The test is `BudgetTest.aRequestIsNotTakenForOneThatWasPushedOut...`. With security, the same memory then holds half as many evicted ids.
+
+**Limit.** A flood alone can have an id of over 30 s answered `forgotten`, since the hashes too must fit in memory.

@@ -44,11 +44,14 @@ import io.fedcat.model.retention.Pin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -396,6 +399,31 @@ class BudgetTest {
         assertThat(send(ana, id, small)).isInstanceOf(Outcome.Unknown.class);
         assertThat(send(ana, kept, small)).isEqualTo(first);
         assertThat(submit(ana, small)).isInstanceOf(Outcome.Saved.class);
+    }
+
+    /** It chooses both ids, which takes 2^16 hashes in place of 2^32. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17})
+    void aRequestIsNotTakenForOneThatWasPushedOutAndSharesHalfOfItsDigest(int level) {
+        f.catalog = new Fixture(new FormatLevel(level)).catalog;
+        Stream.of("sandbox", "tidewater").forEach(this::adminOf);
+        limitTo(NO_LIMIT, 16 * MIB);
+        Request<?> small = new RenewClaims(List.of(0L));
+        Request<?> large = new RenewClaims(
+                LongStream.range(-RenewClaims.MAX_TOKENS, 0).boxed().toList());
+        Map<Integer, RequestId> byHalf = new HashMap<>();
+        RequestId id;
+        RequestId twin;
+        do {
+            id = new RequestId(f.now(), "guess" + byHalf.size());
+            twin = byHalf.put(Long.hashCode(new Command.Submit(0, id, small.hashCode(), small, ana).digest()), id);
+        } while (twin == null);
+        send(mallory, twin, small);
+        IntStream.range(0, 300).forEach(i -> submit(mallory, large));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        assertThat(send(ana, twin, small)).isInstanceOf(Outcome.Unknown.class);
+        assertThat(send(ana, id, small) instanceof Outcome.Saved).isEqualTo(level >= 17);
     }
 
     @Test

@@ -5,7 +5,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.MemorySum;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.function.ToIntBiFunction;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +78,12 @@ public final class PackedMap {
     }
 
     /** In the order in which the keys were added. */
-    public int[] hashesOfEntries(ToIntBiFunction<byte[], byte[]> hash) {
+    public void forEach(BiConsumer<byte[], byte[]> visitor) {
         requireIntact();
-        int[] hashes = new int[count];
         ByteReader in = new ByteReader(bytes, 0, length);
         for (int i = 0; i < count; i++) {
-            hashes[i] = hash.applyAsInt(in.bytes(), in.bytes());
+            visitor.accept(in.bytes(), in.bytes());
         }
-        return hashes;
     }
 
     private void requireIntact() {

@@ -2,6 +2,8 @@ package io.fedcat.catalog.outcomes;
 
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.request.RequestId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.pcollections.TreePMap;
 
 /**
@@ -23,8 +26,27 @@ final class EvictedIds {
 
     private static final int COHORT_FOOTPRINT = 96;
 
-    /** Sorted hashes, by the end of their cohort. The arrays are never changed. */
-    private final TreePMap<Long, int[]> cohorts;
+    /**
+     * Those of one cohort. The arrays are sorted, and never changed.
+     *
+     * @param digests whole, from format level 17 on. Anybody can find a request whose digest shares 32 bits with another's
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Cohort(int[] hashes, long[] digests) {
+        boolean mayContain(Attempt attempt) {
+            return Arrays.binarySearch(hashes, OutcomeStore.hashOf(attempt.id())) >= 0
+                    || (attempt.isShared()
+                            && (Arrays.binarySearch(hashes, Long.hashCode(attempt.digest())) >= 0
+                                    || Arrays.binarySearch(digests, attempt.digest()) >= 0));
+        }
+
+        long footprint() {
+            return COHORT_FOOTPRINT + (long) Integer.BYTES * hashes.length + (long) Long.BYTES * digests.length;
+        }
+    }
+
+    /** By the end of each. */
+    private final TreePMap<Long, Cohort> cohorts;
 
     /** Every request asks for these two. */
     private final long oldestEndMs;
@@ -35,7 +57,7 @@ final class EvictedIds {
     /** Any id that was born before this time may have been pushed out, since those hashes are gone too. */
     private final long unsureBelowMs;
 
-    private EvictedIds(TreePMap<Long, int[]> cohorts, long footprint, long unsureBelowMs) {
+    private EvictedIds(TreePMap<Long, Cohort> cohorts, long footprint, long unsureBelowMs) {
         this.cohorts = cohorts;
         this.oldestEndMs = cohorts.isEmpty() ? Long.MAX_VALUE : cohorts.firstKey();
         this.newestEndMs = cohorts.isEmpty() ? 0 : cohorts.lastKey();
@@ -46,20 +68,20 @@ final class EvictedIds {
     boolean mayContain(Attempt attempt) {
         RequestId id = attempt.id();
         long cohortEnd = OutcomeStore.cohortEnd(id);
-        int[] hashes = cohortEnd > newestEndMs ? null : cohorts.get(cohortEnd);
-        return id.bornMs() < unsureBelowMs
-                || (hashes != null && Arrays.binarySearch(hashes, OutcomeStore.hashOf(id)) >= 0)
-                || (hashes != null
-                        && attempt.isShared()
-                        && Arrays.binarySearch(hashes, Long.hashCode(attempt.digest())) >= 0);
+        Cohort cohort = cohortEnd > newestEndMs ? null : cohorts.get(cohortEnd);
+        return id.bornMs() < unsureBelowMs || (cohort != null && cohort.mayContain(attempt));
     }
 
-    EvictedIds plus(long cohortEnd, IntStream hashes) {
-        int[] before = cohorts.get(cohortEnd);
-        int[] after = (before == null ? hashes : IntStream.concat(Arrays.stream(before), hashes))
-                .sorted()
-                .toArray();
-        long growth = footprintOf(after) - (before == null ? 0 : footprintOf(before));
+    EvictedIds plus(long cohortEnd, IntStream hashes, LongStream digests) {
+        Cohort before = cohorts.get(cohortEnd);
+        Cohort after = new Cohort(
+                (before == null ? hashes : IntStream.concat(Arrays.stream(before.hashes), hashes))
+                        .sorted()
+                        .toArray(),
+                (before == null ? digests : LongStream.concat(Arrays.stream(before.digests), digests))
+                        .sorted()
+                        .toArray());
+        long growth = after.footprint() - (before == null ? 0 : before.footprint());
         return new EvictedIds(cohorts.plus(cohortEnd, after), footprint + growth, unsureBelowMs);
     }
 
@@ -74,32 +96,42 @@ final class EvictedIds {
             }
             kept = new EvictedIds(
                     kept.cohorts.minusFirstEntry(),
-                    kept.footprint - footprintOf(kept.cohorts.firstEntry().getValue()),
+                    kept.footprint - kept.cohorts.firstEntry().getValue().footprint(),
                     Math.max(kept.unsureBelowMs, kept.oldestEndMs));
         }
         return kept;
     }
 
-    private static long footprintOf(int[] hashes) {
-        return COHORT_FOOTPRINT + (long) Integer.BYTES * hashes.length;
-    }
-
     void write(FrameWriter out) throws IOException {
         out.item().number(unsureBelowMs);
-        out.items(cohorts.entrySet(), (item, cohort) -> {
-            ByteBuffer hashes = ByteBuffer.allocate(Integer.BYTES * cohort.getValue().length);
-            hashes.asIntBuffer().put(cohort.getValue());
-            item.number(cohort.getKey()).bytes(hashes.array());
+        out.items(cohorts.entrySet(), (item, each) -> {
+            Cohort cohort = each.getValue();
+            ByteBuffer hashes = ByteBuffer.allocate(Integer.BYTES * cohort.hashes.length);
+            hashes.asIntBuffer().put(cohort.hashes);
+            item.number(each.getKey()).bytes(hashes.array());
+            if (item.level().has(FormatLevel.LEVEL_17)) {
+                ByteBuffer digests = ByteBuffer.allocate(Long.BYTES * cohort.digests.length);
+                digests.asLongBuffer().put(cohort.digests);
+                item.bytes(digests.array());
+            }
         });
     }
 
     static EvictedIds read(FrameReader in) throws IOException {
         EvictedIds read = new EvictedIds(TreePMap.empty(), 0, in.item().number());
-        for (Map.Entry<Long, byte[]> cohort : in.items(item -> Map.entry(item.number(), item.bytes()))) {
-            int[] hashes = new int[cohort.getValue().length / Integer.BYTES];
-            ByteBuffer.wrap(cohort.getValue()).asIntBuffer().get(hashes);
-            read = read.plus(cohort.getKey(), Arrays.stream(hashes));
+        for (Map.Entry<Long, Cohort> each : in.items(item -> Map.entry(item.number(), readCohort(item)))) {
+            read = read.plus(
+                    each.getKey(), Arrays.stream(each.getValue().hashes), Arrays.stream(each.getValue().digests));
         }
         return read;
+    }
+
+    private static Cohort readCohort(ByteReader in) {
+        byte[] hashes = in.bytes();
+        byte[] digests = in.level().has(FormatLevel.LEVEL_17) ? in.bytes() : new byte[0];
+        Cohort cohort = new Cohort(new int[hashes.length / Integer.BYTES], new long[digests.length / Long.BYTES]);
+        ByteBuffer.wrap(hashes).asIntBuffer().get(cohort.hashes);
+        ByteBuffer.wrap(digests).asLongBuffer().get(cohort.digests);
+        return cohort;
     }
 }

@@ -3,6 +3,7 @@ package io.fedcat.catalog.outcomes;
 import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
@@ -11,13 +12,13 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,12 +171,19 @@ final class OutcomeStore {
                 cohorts.withoutOldest(), entries - oldest().count(), bytes - oldest().length(), cohorts.oldestEnd());
     }
 
-    /** Of the requests that {@link #forgetOldest} forgets: of the digest if there is one, and otherwise of the id. */
-    IntStream hashesOfOldest() {
-        return Arrays.stream(oldest().hashesOfEntries((key, value) -> {
+    /** Adds the requests that {@link #forgetOldest} forgets: each by its digest if it has one, and otherwise by its id. */
+    EvictedIds evictOldestInto(EvictedIds evicted, FormatLevel level) {
+        IntStream.Builder hashes = IntStream.builder();
+        LongStream.Builder digests = LongStream.builder();
+        oldest().forEach((key, value) -> {
             long digest = digestIn(new ByteReader(value));
-            return digest == 0 ? hash(key, 0, key.length) : Long.hashCode(digest);
-        }));
+            if (digest != 0 && level.has(FormatLevel.LEVEL_17)) {
+                digests.add(digest);
+            } else {
+                hashes.add(digest == 0 ? hash(key, 0, key.length) : Long.hashCode(digest));
+            }
+        });
+        return evicted.plus(cohorts.oldestEnd(), hashes.build(), digests.build());
     }
 
     static int hashOf(RequestId id) {

@@ -68,8 +68,9 @@ public final class Outcomes {
     public Outcomes remember(
             RequestKind kind, Attempt attempt, Outcome<?> outcome, long clockMs, Capacity capacity, FormatLevel level) {
         return kind.isAboutPin()
-                ? new Outcomes(ofPins.remember(attempt, outcome, clockMs, capacity.pinOutcomeBytes()), ofOthers)
-                : new Outcomes(ofPins, ofOthers.remember(attempt, outcome, clockMs, capacity.outcomeBytes(level)));
+                ? new Outcomes(ofPins.remember(attempt, outcome, clockMs, capacity.pinOutcomeBytes(), level), ofOthers)
+                : new Outcomes(
+                        ofPins, ofOthers.remember(attempt, outcome, clockMs, capacity.outcomeBytes(level), level));
     }
 
     /** Records the refusal of a skipped request in each class that would otherwise let a retry take effect. */
@@ -80,10 +81,10 @@ public final class Outcomes {
         }
         return new Outcomes(
                 ofPins.answerById(attempt, clockMs) == null
-                        ? ofPins.remember(attempt, refusal, clockMs, capacity.pinOutcomeBytes())
+                        ? ofPins.remember(attempt, refusal, clockMs, capacity.pinOutcomeBytes(), level)
                         : ofPins,
                 ofOthers.answerById(attempt, clockMs) == null
-                        ? ofOthers.remember(attempt, refusal, clockMs, capacity.outcomeBytes(level))
+                        ? ofOthers.remember(attempt, refusal, clockMs, capacity.outcomeBytes(level), level)
                         : ofOthers);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Outcome;
@@ -37,7 +38,7 @@ record SharedOutcomes(
         long forgottenBelowMs,
         EvictedIds evicted) {
 
-    /** The hashes of evicted ids get this part of the budget, on top of it. It holds about twice as many ids as the budget. */
+    /** The hashes of evicted ids get this part of the budget, on top of it. It holds about twice as many ids as the budget, or as many whole digests. */
     private static final int EVICTED_SHARE = 8;
 
     static SharedOutcomes forgottenBelow(long clockMs) {
@@ -79,7 +80,7 @@ record SharedOutcomes(
         return null;
     }
 
-    SharedOutcomes remember(Attempt attempt, Outcome<?> outcome, long clockMs, long mostBytes) {
+    SharedOutcomes remember(Attempt attempt, Outcome<?> outcome, long clockMs, long mostBytes, FormatLevel level) {
         String principal = attempt.principal();
         OutcomeStore before = storeOf(principal);
         OutcomeStore after = before.plus(attempt, outcome);
@@ -88,7 +89,7 @@ record SharedOutcomes(
             kept = kept.withOwner(OutcomeStore.cohortEnd(attempt.id()), principal);
         }
         while (kept.footprint > mostBytes) {
-            kept = kept.evictOldestOf(kept.largest());
+            kept = kept.evictOldestOf(kept.largest(), level);
         }
         return kept.with(kept.evicted.within(mostBytes / EVICTED_SHARE, clockMs));
     }
@@ -110,10 +111,8 @@ record SharedOutcomes(
                 .getKey();
     }
 
-    private SharedOutcomes evictOldestOf(String principal) {
-        SharedOutcomes smaller = forgetOldestOf(principal);
-        long cohortEnd = smaller.storeOf(principal).forgottenBelowMs();
-        return smaller.with(evicted.plus(cohortEnd, storeOf(principal).hashesOfOldest()));
+    private SharedOutcomes evictOldestOf(String principal, FormatLevel level) {
+        return forgetOldestOf(principal).with(storeOf(principal).evictOldestInto(evicted, level));
     }
 
     private SharedOutcomes forgetOldestOf(String principal) {
