@@ -13,4 +13,8 @@ After 3 s a Java client connects anew, and so joins the crowd.
 But the benchmark, with 600 cuts a second and four fifths of them from new clients, still got no cut and no commit from a node that ran for a tenth of the time.
 The window would also turn ordinary bursts away after a pause, so it was not kept.
 
+**Tried next.** [A sketch](../../runs/data/unmerged/pace-handshakes.patch) turns nobody away, but hands the event loops only four new connections each at a time. The connected client then waited 1.0 and 1.1 s.
+It was not kept. A loop that is busy with thousands of readers would take on only four clients in each of its long turns, just when a failed node's clients come over, and that could not be measured.
+The sketch also counts waiting connections against no memory, and new clients of the starved node still wait behind those that have given up.
+
 **Test.** `harness/known-issues/suspects/32-*`.
