@@ -1,12 +1,17 @@
 package io.fedcat.statements;
 
+import static io.fedcat.workers.event.Step.CLAIMED;
+import static io.fedcat.workers.event.Step.STAGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.publish.Publisher;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -297,6 +302,25 @@ class KeyHistoriesIT extends KeyedTables {
         send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"));
         Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
         assertThat(rows()).containsExactly("3:anew", "4:new");
+    }
+
+    /** A new turn joins the log again, which at a slow broker lasts until the next change. */
+    @Test
+    void aRoundThatAChangeOfSchemaOvertakesIsRepeatedInTheSameTurn() {
+        create(ORDERED);
+        append(0, List.of(put(1, 1, "a")));
+        List<Object> steps = new ArrayList<>();
+        WorkerContext overtaken = context().withListener(event -> {
+            if (event.step() == STAGED && !steps.contains(STAGED)) {
+                alter(new SchemaEdit.Add("weight", ColumnType.parse("int")));
+            }
+            steps.add(event.step());
+        });
+        try (Publisher one = new Publisher(overtaken, "log", Duration.ZERO)) {
+            one.drain();
+        }
+        assertThat(rows()).containsExactly("1:a");
+        assertThat(steps).containsOnlyOnce(CLAIMED);
     }
 
     @Test

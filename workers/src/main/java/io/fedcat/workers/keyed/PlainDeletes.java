@@ -69,7 +69,7 @@ public final class PlainDeletes {
             StagedEdit staged = turn.begin();
             if (staged.table().schema().id() != table.schema().id()) {
                 return Optional.of(new Problem(
-                        ErrorCode.BOUND_BEHIND,
+                        ErrorCode.SCHEMA_CHANGED,
                         "expected the table as it was when its deletes were read; found it changed"));
             }
             return turn.commit(List.of(staged.of(DeadSet.NONE, Optional.empty(), 0, notes)), 0, "noted deletes");

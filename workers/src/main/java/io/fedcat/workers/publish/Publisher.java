@@ -116,6 +116,9 @@ public final class Publisher extends Worker {
         Publishing.Result result = publishing.round();
         seats.rest();
         boolean more = publishing.hasMoreToScreen();
+        if (result == Publishing.Result.OVERTAKEN) {
+            return true;
+        }
         if (result != Publishing.Result.PUBLISHED) {
             // Lanes that were added need a new claim too.
             endTurn();

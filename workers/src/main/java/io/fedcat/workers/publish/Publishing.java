@@ -60,6 +60,8 @@ final class Publishing implements AutoCloseable {
     enum Result {
         PUBLISHED,
         LANES_ADDED,
+        /** The schema changed under an edit. The turn goes on, since a new one may take longer to begin than the next change to come. */
+        OVERTAKEN,
         REFUSED
     }
 
@@ -75,6 +77,7 @@ final class Publishing implements AutoCloseable {
     private final Resolver resolver;
     private boolean joined;
     private boolean unscreened;
+    private boolean overtaken;
     private boolean busy;
     private boolean behind;
     private long largeAtNanos;
@@ -129,9 +132,14 @@ final class Publishing implements AutoCloseable {
 
     Result round() {
         unscreened = false;
+        overtaken = false;
         turn.resume();
         Result result = publish(turn.table());
         turn.rest();
+        if (result == Result.REFUSED && overtaken) {
+            intake.close();
+            return Result.OVERTAKEN;
+        }
         return result;
     }
 
@@ -275,7 +283,7 @@ final class Publishing implements AutoCloseable {
         if (behind || context.segmenting().writes(round.positions())) {
             largeAtNanos = System.nanoTime();
         }
-        return isSaved(round.refusal());
+        return isEditSaved(round.refusal());
     }
 
     private boolean decodeAndPublish(Table table) {
@@ -342,7 +350,7 @@ final class Publishing implements AutoCloseable {
     private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity, Optional<Edit> killing) {
         long records = positions(ranges);
         String what = records + " positions";
-        if (!isSaved(PlainDeletes.note(context, table, table.source(source), ranges))) {
+        if (!isEditSaved(PlainDeletes.note(context, table, table.source(source), ranges))) {
             return false;
         }
         turn.report(Step.STAGED, records, what);
@@ -351,6 +359,11 @@ final class Publishing implements AutoCloseable {
         List<Change> changes = new ArrayList<>(List.of(publish));
         killing.ifPresent(changes::add);
         return isSaved(turn.commit(table, changes, Step.PUBLISHED, records, what));
+    }
+
+    private boolean isEditSaved(Optional<Problem> refusal) {
+        overtaken = refusal.isPresent() && refusal.get().code() == ErrorCode.SCHEMA_CHANGED;
+        return isSaved(refusal);
     }
 
     /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */

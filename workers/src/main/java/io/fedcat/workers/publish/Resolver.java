@@ -177,8 +177,7 @@ final class Resolver {
         try (EditTurn editing = EditTurn.await(context.withListener(event -> {}), decodedUnder)) {
             StagedEdit staged = editing.begin();
             Table table = staged.table();
-            if (table.schema().id() != decodedUnder.schema().id()
-                    || table.restoredAt() != decodedUnder.restoredAt()
+            if (table.restoredAt() != decodedUnder.restoredAt()
                     || !table.source(log.name())
                             .lanes()
                             .end()
@@ -186,6 +185,11 @@ final class Resolver {
                 return Optional.of(new Problem(
                         ErrorCode.BOUND_BEHIND,
                         "expected the table as it was when its new records were read; found it changed"));
+            }
+            if (table.schema().id() != decodedUnder.schema().id()) {
+                return Optional.of(new Problem(
+                        ErrorCode.SCHEMA_CHANGED,
+                        "expected the schema under which the new records were read; found another"));
             }
             Resolution resolution = Resolution.of(
                     new ChangeRound(
