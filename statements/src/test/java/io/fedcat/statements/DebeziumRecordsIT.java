@@ -409,7 +409,10 @@ class DebeziumRecordsIT extends KeyedTables {
                 .replace("\"lsn\"", "\"ts_ms\":%s,\"lsn\"".formatted(lsn / 10))
                 .replace("\"op\"", "\"ts_ms\":%s,\"op\"".formatted(clock.incrementAndGet()));
         Runnable beforeTheDrop = () -> send(
-                true, changed.apply(10, "'id':1,'status':'dropped'"), changed.apply(11, "'id':1,'status':" + LEFT_OUT));
+                true,
+                changed.apply(10, "'id':1,'status':'dropped'"),
+                changed.apply(11, "'id':1,'status':" + LEFT_OUT),
+                changed.apply(12, "'id':3,'status':'dropped'"));
         beforeTheDrop.run();
         alter(new SchemaEdit.Drop("status"));
         add("status", "string");
@@ -418,10 +421,10 @@ class DebeziumRecordsIT extends KeyedTables {
             moveAndFold();
             publisher.close();
             send(true, changed.apply(20, "'id':2"), changed.apply(21, "'id':2,'status':'new'"));
-            assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new");
+            assertThat(query("SELECT status FROM @ ORDER BY id")).containsExactly("null", "new", "null");
         }
         send(changed.apply(30, "'id':1,'status':'filled'"));
-        assertThat(rows()).containsExactly("1:filled", "2:new");
+        assertThat(rows()).containsExactly("1:filled", "2:new", "null");
         assertVerified();
     }
 

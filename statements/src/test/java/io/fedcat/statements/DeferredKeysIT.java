@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.UpsertSpec;
+import io.fedcat.model.schema.Upsert;
+import io.fedcat.stores.key.GraveFiles;
+import io.fedcat.workers.keyed.Rekeying;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,6 +88,45 @@ class DeferredKeysIT extends KeyedTables {
         moveAndFold();
         assertThat(storedRows()).isEqualTo(2);
         assertThat(rows()).containsExactly("1:new", "2:next");
+    }
+
+    /** Half of the keys are doubled at once, which takes far more marks than the transaction has deletes. */
+    @Test
+    void aTransactionMayLeaveMoreMarksThanTheTableRemembers() {
+        int count = 40;
+        create(DEBEZIUM);
+        Rekeying.apply(context(), new UpsertSpec(DEBEZIUM.orderBy(), Upsert.Format.DEBEZIUM, count), Set.of());
+        send(IntStream.rangeClosed(0, count)
+                .mapToObj(id -> envelope("c", id, 1, "v" + id))
+                .toArray(String[]::new));
+        for (int replay = 1; replay <= 2; replay++) {
+            for (int id = 0; id < count; id++) {
+                append(
+                        0,
+                        List.of(
+                                recordOf("d", 10 + id, new SourceRow(id, "v" + id), null, "newkey"),
+                                recordOf("c", 10 + id, null, new SourceRow(count - 1 - id, "v" + id), "oldkey")));
+                if (id % 8 == 7) {
+                    send();
+                    publisher.close();
+                }
+            }
+            int later = 2 * replay * COMMITTED_AFTER;
+            send(IntStream.range(later, later + 10 * count)
+                    .mapToObj(lsn -> committedAfter(lsn, envelope("c", count, lsn + 1, "later")))
+                    .toArray(String[]::new));
+            publisher.close();
+
+            assertThat(query("SELECT status FROM @ WHERE id < %s ORDER BY id DESC".formatted(count)))
+                    .containsExactlyElementsOf(
+                            IntStream.range(0, count).mapToObj(id -> "v" + id).toList());
+            GraveFiles files = GraveFiles.of(stores, table());
+            assertThat(files.inForce().stream()
+                            .mapToLong(files.store()::countGraves)
+                            .sum())
+                    .as("once later transactions have come")
+                    .isLessThanOrEqualTo(2 * count);
+        }
     }
 
     private long storedRows() {

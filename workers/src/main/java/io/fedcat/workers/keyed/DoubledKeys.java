@@ -40,9 +40,11 @@ final class DoubledKeys {
     private final Fingerprints values;
     private final KeyMoves moves;
     private final DisplacedRows displaced;
+    private final HeldRows held;
     private final List<Origin> inDoubt = new ArrayList<>();
 
-    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves, DisplacedRows displaced) {
+    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves, DisplacedRows displaced, HeldRows held) {
+        this.held = held;
         this.displaced = displaced;
         this.states = states;
         this.values = values;
@@ -62,6 +64,7 @@ final class DoubledKeys {
         states.mark(Mark.DOUBLED.of(key, transaction), order);
         if (changesAKey || moves.has(order)) {
             states.mark(displacedOf(key, transaction, BY_A_CHANGE_OF_KEY), order);
+            held.movedOntoARow(transaction);
         }
         displace(key, insert, transaction, row);
     }
@@ -153,7 +156,8 @@ final class DoubledKeys {
         if (!isDoubled(key, transaction)) {
             countUp(Mark.FURTHER_DELETES.of(key, transaction));
         }
-        states.mark(Mark.UNDOUBLED.of(key), delete.order());
+        // A replay of the delete would take the row that it left, so it is remembered as long as any delete.
+        states.bury(Mark.UNDOUBLED.of(key), new Grave(Grave.Kind.CLOSED, delete.order()));
         if (isRestored) {
             // A replay of the insert must not displace it again.
             states.bury(key, new Grave(Grave.Kind.CLOSED, delete.order()));

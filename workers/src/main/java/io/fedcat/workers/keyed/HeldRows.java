@@ -71,7 +71,9 @@ public final class HeldRows {
     void hold(Origin row, Order transaction, int lane) {
         if (transaction.tiesWith(latest.getOrDefault(lane, Order.NONE))) {
             states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, lane + 1));
-            states.mark(Mark.HOLDING.of(lane), transaction);
+            if (!isHolding(lane, transaction)) {
+                states.mark(Mark.HOLDING.of(lane), transaction);
+            }
         }
     }
 
@@ -79,7 +81,14 @@ public final class HeldRows {
         states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, RELEASED));
     }
 
-    /** Ends the holds of earlier transactions. */
+    /** For a transaction whose change of key displaces a row. Such a one may have any number of keys doubled at once. */
+    void movedOntoARow(Order transaction) {
+        if (!hasMovedOntoARow(transaction)) {
+            states.mark(Mark.MOVED_ONTO_A_ROW.of(Mark.TABLE, transaction), transaction);
+        }
+    }
+
+    /** Ends the holds of earlier transactions, and says whether one still needs all its marks. */
     void finish() {
         latest.forEach((lane, transaction) -> {
             Order heldFrom = states.markOf(Mark.HELD_FROM.of(lane)).orElse(Order.NONE);
@@ -90,6 +99,25 @@ public final class HeldRows {
                 states.mark(Mark.HELD_FROM.of(lane), transaction);
             }
         });
+        int unfinished = latest.entrySet().stream()
+                        .anyMatch(
+                                lane -> isHolding(lane.getKey(), lane.getValue()) && hasMovedOntoARow(lane.getValue()))
+                ? 1
+                : 0;
+        Grave last = states.grave(Mark.UNFINISHED.of(Mark.TABLE));
+        if (unfinished == 1 || (last != null && last.lane() == 1)) {
+            states.bury(Mark.UNFINISHED.of(Mark.TABLE), new Grave(Grave.Kind.MARK, Order.NONE, unfinished));
+        }
+    }
+
+    private boolean isHolding(int lane, Order transaction) {
+        return states.markOf(Mark.HOLDING.of(lane))
+                .filter(transaction::tiesWith)
+                .isPresent();
+    }
+
+    private boolean hasMovedOntoARow(Order transaction) {
+        return states.markOf(Mark.MOVED_ONTO_A_ROW.of(Mark.TABLE, transaction)).isPresent();
     }
 
     private static List<Long> numbersIn(GraveFiles files) {

@@ -101,7 +101,7 @@ public final class Resolution {
         this.completions = new Completions(round, states, moves);
         this.held = new HeldRows(states);
         this.displaced = new DisplacedRows(round.log().name(), states, values, completions, held);
-        this.doubled = new DoubledKeys(states, values, moves, displaced);
+        this.doubled = new DoubledKeys(states, values, moves, displaced, held);
         this.repeats = new Repeats(round, index, states, completions);
     }
 

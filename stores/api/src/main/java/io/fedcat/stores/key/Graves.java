@@ -26,10 +26,12 @@ public final class Graves {
 
     private final int width;
     private final int remembered;
+    private final boolean hasTransactions;
     private long[] numbers = {};
     private int length;
 
-    private Graves(int orderColumns, int remembered) {
+    private Graves(int orderColumns, int remembered, boolean hasTransactions) {
+        this.hasTransactions = hasTransactions;
         this.width = ORDER + orderColumns;
         this.remembered = remembered;
     }
@@ -38,8 +40,11 @@ public final class Graves {
     public static Graves of(Schema schema) {
         Upsert upsert = schema.upsert();
         return upsert == null
-                ? new Graves(NotedDelete.ORDER_BY.size(), UpsertSpec.USUALLY_REMEMBERED)
-                : new Graves(schema.orderColumns().size(), upsert.rememberDeletes());
+                ? new Graves(NotedDelete.ORDER_BY.size(), UpsertSpec.USUALLY_REMEMBERED, false)
+                : new Graves(
+                        schema.orderColumns().size(),
+                        upsert.rememberDeletes(),
+                        upsert.format() == Upsert.Format.DEBEZIUM);
     }
 
     public int size() {
@@ -49,7 +54,8 @@ public final class Graves {
     /** It may forget what {@link #keepNewest} would. */
     public void add(Key key, Grave grave) {
         if (length == numbers.length) {
-            keepNewest();
+            // Only the last marks tell whether a transaction still needs the others.
+            keepNewest(hasTransactions);
             int room = Math.multiplyExact(width, 16 + size() + size() / 4);
             numbers = room > numbers.length ? Arrays.copyOf(numbers, room) : numbers;
         }
@@ -63,12 +69,22 @@ public final class Graves {
 
     public void forEach(BiConsumer<Key, Grave> action) {
         for (int at = 0; at < length; at += width) {
-            action.accept(new Key(numbers[at], numbers[at + 1]), graveAt(numbers, at, width));
+            action.accept(keyAt(at), graveAt(numbers, at, width));
         }
     }
 
-    /** Keeps as many graves as the table remembers, and as many marks. Those under {@link Mark#TABLE} itself always stay. */
+    /** Keeps as many graves as the table remembers, and as many marks unless a transaction is {@link Mark#UNFINISHED}. */
     public void keepNewest() {
+        Key unfinished = Mark.UNFINISHED.of(Mark.TABLE);
+        int at = (hasTransactions && size() > remembered) ? length - width : -1;
+        while (at >= 0 && !unfinished.equals(keyAt(at))) {
+            at -= width;
+        }
+        keepNewest(at >= 0 && graveAt(numbers, at, width).lane() == 1);
+    }
+
+    /** Those under {@link Mark#TABLE} itself always stay. */
+    private void keepNewest(boolean withAllMarks) {
         if (size() <= remembered) {
             return;
         }
@@ -76,8 +92,10 @@ public final class Graves {
         int marks = 0;
         int first = length;
         for (int at = length - width; at >= 0; at -= width) {
-            if (Mark.TABLE.equals(new Key(numbers[at], numbers[at + 1]))
-                    || (graveAt(numbers, at, width).kind() == Grave.Kind.MARK ? marks++ : graves++) < remembered) {
+            boolean isAMark = graveAt(numbers, at, width).kind() == Grave.Kind.MARK;
+            if ((isAMark && withAllMarks)
+                    || Mark.TABLE.equals(keyAt(at))
+                    || (isAMark ? marks++ : graves++) < remembered) {
                 first -= width;
                 System.arraycopy(numbers, at, numbers, first, width);
             }
@@ -88,7 +106,7 @@ public final class Graves {
 
     /** Those that mean the same in the format from before level 14. */
     public Graves ofFirstFormat() {
-        Graves kept = new Graves(width - ORDER, remembered);
+        Graves kept = new Graves(width - ORDER, remembered, hasTransactions);
         forEach((key, grave) -> {
             if (grave.order().isKnown() && grave.kind() != Grave.Kind.LOWERED) {
                 kept.add(key, grave);
@@ -130,6 +148,10 @@ public final class Graves {
                 action.accept(new Key(one[0], one[1]), graveAt(one, 0, one.length));
             }
         }
+    }
+
+    private Key keyAt(int at) {
+        return new Key(numbers[at], numbers[at + 1]);
     }
 
     private static Grave graveAt(long[] numbers, int at, int width) {

@@ -65,7 +65,11 @@ public enum Mark {
     /** Of a plain table: by lane, where a round with deletes began and ended. */
     ROUND(31),
     /** Of a plain table: by its position, the row that a statement's row of a deleted key replaced, if any. */
-    WRITTEN_FROM(32);
+    WRITTEN_FROM(32),
+    /** A transaction's change of key has displaced a row, under the key {@link #TABLE}. */
+    MOVED_ONTO_A_ROW(33),
+    /** Under the key {@link #TABLE}, and with 1 in place of a lane, such a transaction may go on. Then no mark is forgotten. */
+    UNFINISHED(34);
 
     public static final Key TABLE = new Key(0, 0);
 
