@@ -122,6 +122,18 @@ class UpsertCommandIT extends LoadedTables {
         assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly(wasSentLater ? "sent" : "none");
     }
 
+    @Test
+    void norDoesItAfterARenameAndARemap() throws IOException {
+        create(COLUMNS, "").text();
+        run("table upsert --debezium --order-by version", table).text();
+        append("{'record_timestamp()':1,'op':'c','after':{'id':1,'version':1,'status':'former'}}");
+        run("schema rename-column " + table + " status state").text();
+        run("schema remap-column " + table + " state log after.state").text();
+        run("schema add-column " + table + " status string").text();
+        run("publisher --once", table).text();
+        assertThat(sql("SELECT coalesce(status, 'none') FROM @")).containsExactly("none");
+    }
+
     private void produce(String... records) {
         append(records);
         run("publisher --once", table).text();

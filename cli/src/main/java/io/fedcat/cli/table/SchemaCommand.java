@@ -74,7 +74,7 @@ public final class SchemaCommand extends CatalogCommand {
                         altered, column, catalog().clock().join().level()));
     }
 
-    /** For a drop that could not publish the changes before it. */
+    /** For a drop that could not publish the changes before it, and for a remap, which does not. */
     private void publishDroppedValues(TableName name, String column, LocationsOption locations) {
         Table table = catalog().cut(name).join().table();
         Optional<Instant> droppedAt = table.schema().recordFormat() == Upsert.Format.DEBEZIUM
@@ -93,11 +93,11 @@ public final class SchemaCommand extends CatalogCommand {
             String why = Failures.expected(e).orElseThrow(() -> e).getMessage();
             if (hasSome) {
                 throw ExitCode.REFUSED.failure(
-                        "expected the changes from before '%s' was dropped to be published, or the new column would show their values. Nothing was changed: %s"
+                        "expected the changes of the former column '%s' to be published, or the new column would show their values. Nothing was changed: %s"
                                 .formatted(column, why));
             }
             note(
-                    "warning: if changes from before the drop of that column are not published yet, it shows their values. Could not look: "
+                    "warning: if changes of the former column of that name are not published yet, it shows their values. Could not look: "
                             + why);
         }
     }

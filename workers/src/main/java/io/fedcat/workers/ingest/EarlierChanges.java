@@ -23,9 +23,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Debezium sends a column only under its name, so one that is added again gets the dropped one's field. Its mark hides only published
@@ -57,26 +58,44 @@ public final class EarlierChanges {
                 .anyMatch(log -> beginBefore(stores.log(table, log), table, log, droppedAt.toEpochMilli()));
     }
 
-    /** It is empty unless the history still has the drop of a column of this name. */
+    /**
+     * When a column of this name was dropped, or lost its field after it was renamed. It is empty unless the history still has that.
+     * The history names no fields, so any drop or remap after such a rename counts.
+     */
     public static Optional<Instant> lastDropOf(FedcatClient client, Table table, String column) {
+        Optional<Long> lastFreedMs = Optional.empty();
         for (long before = table.schema().id() + 1; ; ) {
             List<History.Entry> page = Blocking.await(client.history(table.name(), before, Limits.PAGE_SIZE))
                     .entries();
-            OptionalLong atMs = page.stream()
-                    .filter(entry -> entry.changes().stream()
-                            .anyMatch(change -> change.type().equals("alter")
-                                    && List.of(change.summary().split(", ", -1)).contains("drop " + column)))
-                    .mapToLong(History.Entry::clockMs)
-                    .max();
-            if (atMs.isPresent()) {
-                return Optional.of(
-                        Instant.now().minusMillis(Blocking.await(client.clock()).clockMs() - atMs.getAsLong()));
-            }
             if (page.isEmpty()) {
                 return Optional.empty();
             }
+            for (int i = page.size() - 1; i >= 0; i--) {
+                History.Entry entry = page.get(i);
+                if (has(entry, ("drop " + column)::equals)) {
+                    return Optional.of(timeOf(client, entry.clockMs()));
+                }
+                if (lastFreedMs.isEmpty()
+                        && has(entry, edit -> edit.startsWith("drop ") || edit.startsWith("remap "))) {
+                    lastFreedMs = Optional.of(entry.clockMs());
+                }
+                if (has(entry, edit -> edit.startsWith("rename " + column + " to "))) {
+                    return lastFreedMs.map(clockMs -> timeOf(client, clockMs));
+                }
+            }
             before = page.get(0).version();
         }
+    }
+
+    private static boolean has(History.Entry entry, Predicate<String> edit) {
+        return entry.changes().stream()
+                .filter(change -> change.type().equals("alter"))
+                .flatMap(change -> Stream.of(change.summary().split(", ", -1)))
+                .anyMatch(edit);
+    }
+
+    private static Instant timeOf(FedcatClient client, long clockMs) {
+        return Instant.now().minusMillis(Blocking.await(client.clock()).clockMs() - clockMs);
     }
 
     private static boolean beginBefore(LogStore store, Table table, Source log, long timeMs) {
