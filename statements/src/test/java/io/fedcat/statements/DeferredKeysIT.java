@@ -125,7 +125,7 @@ class DeferredKeysIT extends KeyedTables {
                             .mapToLong(files.store()::countGraves)
                             .sum())
                     .as("once later transactions have come")
-                    .isLessThanOrEqualTo(2 * count);
+                    .isLessThanOrEqualTo(2L * count);
         }
     }
 
