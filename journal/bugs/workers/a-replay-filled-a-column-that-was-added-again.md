@@ -11,7 +11,7 @@ Found by an independent test of the fixes to keyed tables.
 **Fix.** A record that ties with its key's row, and is from before a column was added, leaves that column null if the row has a null there. Its other values count, so the edit may add the row.
 
 In the order of `source.lsn` every tie is a repeat. In other orders a later change may tie too, as a backfill does. There the first round after the column was added marks how far the source had been published.
-That is the highest order if it is a field of `source`, and otherwise the transaction of the log's last records. See `AddedColumns`.
+That is the highest order if it is a field of `source`, and otherwise the `source.ts_ms` of the log's last changes. See `AddedColumns`.
 
 A mark that rises with each round was rejected: it takes a replay of the column's own values for old ones, and loses them.
 

@@ -428,6 +428,26 @@ class DebeziumRecordsIT extends KeyedTables {
         assertVerified();
     }
 
+    /** The order is the row's own, which neither changes. A new connector's first sequence has a null, and a new source's is low. */
+    @Test
+    void aSnapshotOrABackfillFillsAColumnThatWasAddedAfterADrop() {
+        alter(new SchemaEdit.Remap("seq", "log", "after.version"));
+        BiFunction<Integer, String, String> at =
+                (time, change) -> change.replace("\"lsn\"", "\"ts_ms\":%s,\"lsn\"".formatted(time));
+        send(IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> at.apply(100, change("c", 50 + id, "'version':1,'id':" + id)))
+                .toArray(String[]::new));
+        alter(new SchemaEdit.Drop("status"));
+        add("status", "string");
+        send(
+                at.apply(90, change("r", 60, "'id':1,'version':1,'status':'sent'"))
+                        .replace("[\\\"60\\\"", "[null"),
+                at.apply(200, change("u", 70, "'id':2,'version':1,'status':'first'"))
+                        .replace("[\\\"70\\\"", "[null"),
+                at.apply(200, change("u", 10, "'id':3,'version':1,'status':'anew'")));
+        assertThat(rows()).containsExactly("1:sent", "2:first", "3:anew");
+    }
+
     @Test
     void aTruncationTakesTheCompletedRowsThatCameBeforeItInItsOwnOrder() {
         UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");

@@ -7,7 +7,6 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
-import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Batch;
 import java.util.BitSet;
@@ -66,7 +65,9 @@ final class AddedColumns {
     BitSet laterThan(Version record, Batch decoded, int row) {
         BitSet later = new BitSet();
         addedAfter.forEach((place, point) -> {
-            long own = round.format().isBySource() ? record.order().first() : transactionOf(decoded, row);
+            long own = round.format().isBySource()
+                    ? record.order().first()
+                    : round.format().committedAtMs(decoded, row);
             later.set(place, own >= 0 && own <= point);
         });
         return later;
@@ -84,7 +85,7 @@ final class AddedColumns {
         return ids;
     }
 
-    /** An order that tells no time of the source's needs the last published records. It is -1 if there are none. */
+    /** If the order is not the source's, it is the time of the last published changes, which unlike a position never begins anew. It is -1 if there are none. */
     private long published(KeyStates states) {
         LongAccumulator highest = new LongAccumulator(Math::max, -1);
         if (round.format().isBySource()) {
@@ -98,13 +99,8 @@ final class AddedColumns {
                             .toList(),
                     round.format(),
                     records -> IntStream.range(0, records.size())
-                            .forEach(row -> highest.accumulate(transactionOf(records, row))));
+                            .forEach(row -> highest.accumulate(round.format().committedAtMs(records, row))));
         }
         return highest.get();
-    }
-
-    private long transactionOf(Batch records, int row) {
-        Order after = round.format().committedAfter(records, row);
-        return after.isKnown() ? after.first() : -1;
     }
 }

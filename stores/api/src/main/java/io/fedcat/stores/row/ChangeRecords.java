@@ -47,6 +47,7 @@ public final class ChangeRecords {
     /** As in {@code ["24023128","24023200"]}. The first transaction of a stream has a null there. */
     private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
 
+    private static final Pattern MILLISECONDS = Pattern.compile("\\d{1,18}");
     private static final Pattern OWN_PLACE = Pattern.compile("\"(\\d{1,18})\"]");
 
     /** The default of {@link StatedFields#SNAPSHOT}, in JSON. */
@@ -79,6 +80,7 @@ public final class ChangeRecords {
 
     private final int opPlace;
     private final int sequencePlace;
+    private final int sourceTimePlace;
     private final int leftOutPlace;
     private final int beforePlace;
     private final int snapshotPlace;
@@ -121,6 +123,9 @@ public final class ChangeRecords {
         this.deletedKeyPlaces =
                 ofEnvelopes ? IntStream.of(keyPlaces).map(this::addFromBefore).toArray() : keyPlaces;
         this.sequencePlace = ofEnvelopes ? add(ColumnType.Kind.STRING, SOURCE + "sequence") : NOWHERE;
+        this.sourceTimePlace = (ofEnvelopes && !isBySource)
+                ? add(ColumnType.Kind.STRING, "json_text(%sts_ms)".formatted(SOURCE))
+                : NOWHERE;
         this.leftOutPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:left-out") : NOWHERE;
         this.beforePlace = ofEnvelopes ? addSignOfBefore(keyPlaces[0], deletedKeyPlaces[0]) : NOWHERE;
         this.snapshotPlace =
@@ -202,6 +207,16 @@ public final class ChangeRecords {
         return sequence.lookingAt()
                 ? Order.of(Long.parseLong(Objects.requireNonNullElse(sequence.group(1), "0")))
                 : Order.NONE;
+    }
+
+    /** When the source committed a streamed change, or -1. It is read only if the order is not {@linkplain #isBySource the source's}. */
+    public long committedAtMs(Batch records, int row) {
+        return sourceTimePlace != NOWHERE
+                        && op(records, row) != ChangeOp.READ
+                        && records.column(sourceTimePlace).get(row) instanceof String time
+                        && MILLISECONDS.matcher(time).matches()
+                ? Long.parseLong(time)
+                : -1;
     }
 
     /** The record's own place in PostgreSQL's log, whatever the table's order, or -1. */
