@@ -117,6 +117,26 @@ class LaterDefinitionsIT extends OnOwnCatalog {
                 .hasMessageContaining("ids from before a restore");
     }
 
+    @ParameterizedTest
+    @CsvSource({"rows, files, 2", "log, rows, 0"})
+    void itsMovedRowsAreNotDoubled(String from, String to, int missing) throws IOException {
+        long[] lost = new long[1];
+        loseWithItsPlates(() -> {
+            lost[0] = shipments.table().id();
+            shipments.ingest(from, 2);
+            shipments.move(from, to);
+            shipments.collect();
+        });
+        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
+
+        assertThat(Exported.recovery(shipments)
+                        .export(dir.resolve("named"), Set.of(lost[0]))
+                        .missing())
+                .isEqualTo(missing);
+    }
+
     @Test
     void theIdOfAnotherLivingTableIsRefused() throws IOException {
         CreateTable creation = shipments.creation();

@@ -371,6 +371,14 @@ final class Comparison {
             // Other values there are those of an edit that was never saved.
             return true;
         }
+        if (!keys.stream()
+                        .allMatch(key ->
+                                one.values().containsKey(key) && other.values().containsKey(key))
+                && logs.contains(one.origin().source())
+                && one.tableId() != other.tableId()) {
+            // A lost table's row store may have left no names of its columns.
+            return true;
+        }
         return keys.isEmpty()
                 ? logs.contains(one.origin().source()) || one.agreesWith(other)
                 : keys.stream().allMatch(key -> one.value(key).equals(other.value(key)));
