@@ -29,6 +29,7 @@ import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.OnOwnCatalog;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Volumes;
+import io.fedcat.workers.fold.DeadShare;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
@@ -41,10 +42,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +153,29 @@ class PurgeIT extends OnOwnCatalog {
         shipments.expectLost(2, 3);
         shipments.ingest(ROWS, 8);
         shipments.assertExact();
+    }
+
+    @Test
+    void noManifestStaysInWhichABusyFrontShowedRowsFromBeforeTheirMove() throws IOException {
+        SnapshotExporter front = new SnapshotExporter(shipments.stores(), PYTHON);
+        new Ingester(shipments.context("ingest"), LOG)
+                .write(List.of(Map.of("id", 2L, "status", SECRET), Map.of("id", 3L, "status", "plain")));
+        List<Table> cuts = new ArrayList<>(List.of(shipments.table()));
+        shipments.stores().cache(shipments.table()).complete(shipments.table());
+        shipments.move(LOG, FILES);
+        cuts.add(shipments.table());
+        delete(2);
+        DeadShare all = DeadShare.anyOf(shipments.stores().deadRows().of(shipments.table()));
+        new Folder(shipments.context("folder"), FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES, false, all).drain();
+        cuts.add(shipments.table());
+        cuts.forEach(cut -> front.export(cut, OptionalLong.of(0)).join());
+
+        assertThat(purge().stuck()).isEmpty();
+        for (Path manifest : Volumes.filesIn(dir, "/cache/files/.*avro$")) {
+            try (var entries = new DataFileReader<>(manifest.toFile(), new GenericDatumReader<>())) {
+                entries.forEach(entry -> assertThat(String.valueOf(entry)).doesNotContain(SECRET));
+            }
+        }
     }
 
     @Test

@@ -109,6 +109,7 @@ final class ContentsFinder {
         misread.addAll(convertedValues.in(store.io(), convertedAmong(served, copies, present.values()), fields));
         SnapshotContents.Base base = new SnapshotContents.Base(
                 table,
+                table,
                 began,
                 store,
                 columns,

@@ -43,6 +43,16 @@ final class RowsKept {
                                 earlier.source(source.name()).files().snapshot()));
     }
 
+    /** Whether no hand-off and no fold lies between two cuts of which {@link #onlyBoundsAdvanced} holds. */
+    static boolean inSamePlaces(Table earlier, Table later) {
+        return filesStay(earlier, later, Long.MAX_VALUE)
+                && later.sources().stream()
+                        .filter(source -> source.kind() != SourceKind.FILES)
+                        .allMatch(source -> source.lanes()
+                                .start()
+                                .equals(earlier.source(source.name()).lanes().start()));
+    }
+
     /**
      * Whether the file stores have gained exactly as many rows as edits have added, and as have left the logs and row stores. Then none has gone to a row store,
      * where the snapshot would show it a second time, and none was given up. A log that {@linkplain CoverExtension#movesIntoRows moves into a row store} must have given the files none.

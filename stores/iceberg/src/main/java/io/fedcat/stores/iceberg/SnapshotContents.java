@@ -30,6 +30,7 @@ import org.roaringbitmap.RoaringBitmap;
 record SnapshotContents(
         Table table, Base base, Cover cover, List<Cover.Piece> written, Masks masks, List<Misread> misread) {
     /**
+     * @param found the cut for which it was searched
      * @param foundAtNanos when the search for it began
      * @param store the table's own file store
      * @param manifests of all file stores
@@ -39,6 +40,7 @@ record SnapshotContents(
      */
     record Base(
             Table table,
+            Table found,
             long foundAtNanos,
             IcebergStore store,
             Projection columns,
@@ -51,6 +53,7 @@ record SnapshotContents(
         Base with(Table withMoreFiles, List<ExportedManifest> all) {
             return new Base(
                     withMoreFiles,
+                    found,
                     foundAtNanos,
                     store,
                     columns,
@@ -65,6 +68,11 @@ record SnapshotContents(
         Duration age() {
             return Duration.ofNanos(System.nanoTime() - foundAtNanos);
         }
+    }
+
+    /** A version that has all the files. It is earlier than the cut's if they show rows where those were before a hand-off or a fold. */
+    long versionOfFiles() {
+        return (RowsKept.inSamePlaces(base.found(), table) ? table : base.found()).changedAt();
     }
 
     List<CachedFile> cachedFiles() {

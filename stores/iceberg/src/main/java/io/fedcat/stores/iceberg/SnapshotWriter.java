@@ -70,22 +70,24 @@ final class SnapshotWriter {
         SnapshotContents.Base base = contents.base();
         List<ExportedManifest> manifests = new ArrayList<>();
         List<CachedFile> cached = contents.cachedFiles();
+        // These manifests have bounds, and a purge deletes them by the version in their names.
+        long ofFiles = contents.versionOfFiles();
         try {
             manifests.addAll(
                     dialect.mayLackSnappy()
                             ? withoutSnappy.copiesOf(
-                                    base.manifests(), () -> shared.newOutputFile(newPath(table, ".avro")))
+                                    base.manifests(), () -> shared.newOutputFile(newPath(ofFiles, ".avro")))
                             : base.manifests());
             if (!cached.isEmpty()) {
                 manifests.add(
-                        writeManifest(newFile(own, table, ".avro"), table, base.columns(), base.schema(), cached));
+                        writeManifest(newFile(own, ofFiles, ".avro"), table, base.columns(), base.schema(), cached));
             }
             manifests.add(deletes.manifestOf(
                     contents.listedMasks(),
                     dialect.readsDeletionVectors() && hasDeletes(table),
                     table.changedAt(),
-                    suffix -> newFile(shared, table, suffix)));
-            OutputFile list = newFile(own, table, ".list.avro");
+                    suffix -> newFile(shared, table.changedAt(), suffix)));
+            OutputFile list = newFile(own, table.changedAt(), ".list.avro");
             firstList = firstList == null ? list.location() : firstList;
             ExportedManifest.writeList(list, table.changedAt(), manifests);
             TableMetadata metadata = ExportedMetadata.of(
@@ -93,7 +95,7 @@ final class SnapshotWriter {
                     dialect,
                     manifests,
                     list.location(),
-                    newFile(own, table, ".metadata.json").location());
+                    newFile(own, table.changedAt(), ".metadata.json").location());
             Stream.of(metadata, ExportedMetadata.allowingNegativeZero(metadata))
                     .distinct()
                     .forEach(each -> own.put(
@@ -126,13 +128,13 @@ final class SnapshotWriter {
         return !table.edits().dead().isEmpty() || table.sources().stream().anyMatch(Source::hasOwnersDeletes);
     }
 
-    private OutputFile newFile(Uploads uploads, Table table, String suffix) {
-        OutputFile file = uploads.newOutputFile(newPath(table, suffix));
+    private OutputFile newFile(Uploads uploads, long version, String suffix) {
+        OutputFile file = uploads.newOutputFile(newPath(version, suffix));
         return dialect.mayLackSnappy() && suffix.endsWith(".avro") ? ZstandardManifests.recompressing(file) : file;
     }
 
-    private String newPath(Table table, String suffix) {
-        return store.icebergCache().newFile(table.changedAt(), suffix);
+    private String newPath(long version, String suffix) {
+        return store.icebergCache().newFile(version, suffix);
     }
 
     private static ExportedManifest writeManifest(
