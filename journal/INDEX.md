@@ -219,7 +219,7 @@
 | [A review of tests and limits since 59b5f621](runs/a-review-of-tests-and-limits-since-59b5f621.md) | 2027-01-09 | past |  |
 | [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
 | [Faults and attached fields at 1eca678b](runs/faults-and-attached-fields-at-1eca678b.md) | 2027-01-09 | done |  |
-| [Fixes that wait for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | open |  |
+| [Fixes that waited for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | past |  |
 | [The core under faults at 30b91500](runs/the-core-under-faults-at-30b91500.md) | 2027-01-09 | done |  |
 | [What the fixes cost at bda6b0de](runs/what-the-fixes-cost-at-bda6b0de.md) | 2027-01-09 | done |  |
 
@@ -238,6 +238,8 @@
 | [The five queries at 43dee6c6](runs/five-queries-at-43dee6c6.md) | 2027-01-08 | past |  |
 | [The five queries at 92a79fe9](runs/five-queries-at-92a79fe9.md) | 2027-01-08 | past |  |
 | [Tidewater at c1699c64, against 16e4f065](runs/tidewater-at-c1699c64.md) | 2027-01-08 | past |  |
+| [Refusals by value, for four wrong answers](runs/refusals-by-value.md) | 2027-01-09 | past |  |
+| [Seven minutes of Tidewater at e5eb667c](runs/seven-minutes-of-tidewater-at-e5eb667c.md) | 2027-01-09 | past | K38, K40 |
 | [Tidewater: a52c9bd0 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-09 | past |  |
 | [What the fixes cost at b7f3da4d](runs/what-the-fixes-cost-at-b7f3da4d.md) | 2027-01-09 | past |  |
 | [What the fixes cost at c75de4a7](runs/what-the-fixes-cost-at-c75de4a7.md) | 2027-01-09 | past |  |
@@ -380,9 +382,9 @@
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
 | [A renewal needed a connection beyond the quota](bugs/catalog/a-renewal-needed-a-connection-beyond-the-quota.md) | 2027-01-09 | fixed | catalog/31 |
-| [A secured node reads a piped configuration twice](bugs/catalog/a-secured-node-reads-a-piped-configuration-twice.md) | 2027-01-09 | open | catalog/30 |
+| [A secured node reads a piped configuration twice](bugs/catalog/a-secured-node-reads-a-piped-configuration-twice.md) | 2027-01-09 | fixed | catalog/30 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
-| [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | open | suspects/31 |
+| [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | fixed | suspects/31 |
 | [A write outlived its timeout](bugs/catalog/a-write-outlived-its-timeout.md) | 2027-01-09 | fixed | K30, K31 |
 | [An absent column let an attachment double rows](bugs/catalog/an-absent-column-let-an-attachment-double-rows.md) | 2027-01-09 | fixed | outside/57 |
 | [An added column showed a dropped one's values](bugs/catalog/an-added-column-showed-a-dropped-ones-values.md) | 2027-01-09 | open | rows/40, keyed/40 |
@@ -483,12 +485,14 @@
 | [A filter on a local Parquet file gave nulls](bugs/queries/a-filter-on-a-local-parquet-file-gave-nulls.md) | 2027-01-09 | fixed | statements/12 |
 | [A frozen runner kept its queries](bugs/queries/a-frozen-runner-kept-its-queries.md) | 2027-01-09 | fixed | faults/02 |
 | [A join in Trino showed two versions of a row](bugs/queries/a-trino-join-showed-two-versions-of-a-row.md) | 2027-01-09 | fixed | engines/01 |
+| [A migration failed a slow statement](bugs/queries/a-migration-failed-a-slow-statement.md) | 2027-01-09 | fixed |  |
 | [A misfit in a list of structs fails the whole table in the front](bugs/queries/a-misfit-list-fails-the-whole-table.md) | 2027-01-09 | fixed | engines/80 |
 | [A misread value inside an attached struct refused no engine](bugs/queries/an-attached-inner-value-refused-no-engine.md) | 2027-01-09 | fixed | engines/07 |
 | [A prepared INSERT filled other columns](bugs/queries/a-prepared-insert-filled-other-columns.md) | 2027-01-09 | fixed | statements/05 |
 | [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
 | [A purge deleted copies that a snapshot needed](bugs/queries/a-purge-deleted-copies-that-a-snapshot-needed.md) | 2027-01-09 | fixed | engines/63 |
 | [A purge deleted the copy of an attached file](bugs/queries/a-purge-deleted-the-copy-of-an-attached-file.md) | 2027-01-09 | fixed | catalog/05 |
+| [A purge leaves a bound in a busy front's manifest](bugs/queries/a-purge-leaves-a-bound-in-a-busy-fronts-manifest.md) | 2027-01-09 | fixed | engines/95 |
 | [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
@@ -505,7 +509,9 @@
 | [A user's own corrections starved a statement](bugs/catalog/a-users-own-corrections-starved-a-statement.md) | 2027-01-09 | fixed | rows/41 |
 | [A whole row included its origin](bugs/queries/a-whole-row-included-its-origin.md) | 2027-01-09 | fixed | statements/02 |
 | [ADBC could not run a prepared statement with security](bugs/queries/adbc-could-not-run-a-prepared-statement-with-security.md) | 2027-01-09 | fixed | statements/97 |
+| [ADBC runs the text that it prepared before](bugs/queries/adbc-runs-the-text-that-it-prepared-before.md) | 2027-01-09 | open | statements/68 |
 | [ADBC was refused every prepared statement](bugs/queries/adbc-was-refused-prepared-statements.md) | 2027-01-09 | fixed | statements/11 |
+| [ADBC's bulk ingest swapped columns](bugs/queries/adbcs-bulk-ingest-swaps-columns.md) | 2027-01-09 | fixed | statements/69 |
 | [An INSERT read several cuts](bugs/queries/an-insert-read-several-cuts.md) | 2027-01-09 | fixed | statements/30, statements/31 |
 | [An absent column gets another field's statistics in the front](bugs/queries/an-absent-column-got-another-fields-statistics.md) | 2027-01-09 | fixed | engines/55 |
 | [An added list refused PyIceberg a table with a large cache](bugs/queries/an-added-list-refused-pyiceberg-a-large-cache.md) | 2027-01-09 | fixed |  |
@@ -518,6 +524,7 @@
 | [JDBC bound the day after a skipped midnight](bugs/queries/jdbc-bound-the-day-after-a-skipped-midnight.md) | 2027-01-09 | fixed | statements/08 |
 | [JDBC repeats the last batch for an empty one](bugs/queries/jdbc-repeats-a-batch-for-an-empty-one.md) | 2027-01-09 | open | statements/07 |
 | [JDBC runs a batch without parameters once](bugs/queries/jdbc-runs-a-batch-without-parameters-once.md) | 2027-01-09 | open | statements/16 |
+| [JDBC saves an update that is run as a query, and reports an error](bugs/queries/jdbc-saves-an-update-that-is-run-as-a-query.md) | 2027-01-09 | open | statements/57 |
 | [JSON text lost its escapes in an implicit cast](bugs/queries/json-text-lost-its-escapes-in-an-implicit-cast.md) | 2027-01-09 | fixed |  |
 | [Long lists in many lanes ended the front](bugs/queries/long-lists-in-many-lanes-ended-the-front.md) | 2027-01-09 | fixed | rows/48 |
 | [One hung table stopped the front for all](bugs/queries/one-hung-table-stopped-the-front-for-all.md) | 2027-01-09 | fixed | rows/12 |
@@ -544,7 +551,7 @@
 | [Three more forms lost JSON's escapes](bugs/queries/three-forms-lost-json-escapes.md) | 2027-01-09 | fixed | clients/02, clients/04 |
 | [Trino read another attached column](bugs/queries/trino-read-another-attached-column.md) | 2027-01-09 | fixed | engines/59 |
 | [Two Python tests shared a table](bugs/queries/two-python-tests-shared-a-table.md) | 2027-01-09 | fixed | K55 |
-| [Verify fails a log that returns past its discarded records](bugs/queries/verify-fails-a-log-that-returns-past-its-discard.md) | 2027-01-09 | open | engines/81 |
+| [Verify fails a log that returns past its discarded records](bugs/queries/verify-fails-a-log-that-returns-past-its-discard.md) | 2027-01-09 | fixed | engines/81 |
 | [Verify reported a gap in a log that returned](bugs/queries/verify-reported-a-gap-in-a-log-that-returned.md) | 2027-01-09 | fixed | core/30 |
 | [`changes --parquet` wrote every struct as nulls](bugs/queries/changes-wrote-structs-as-nulls.md) | 2027-01-09 | fixed | newcomer/07 |
 | [`changes` did not notice a salvage](bugs/queries/changes-missed-a-salvage.md) | 2027-01-09 | fixed | K10 |
@@ -652,10 +659,11 @@
 | [A detached log is compared under the wrong keys](bugs/recovery/a-detached-log-is-compared-under-the-wrong-keys.md) | 2027-01-09 | fixed | recovery/72 |
 | [A discard deletes a lost table's bad records](bugs/recovery/a-discard-deletes-a-lost-tables-bad-records.md) | 2027-01-09 | fixed | recovery/88 |
 | [A discard hides a new log's lost rows](bugs/recovery/a-discard-hides-a-new-logs-lost-rows.md) | 2027-01-09 | fixed | recovery/76 |
-| [A discard leaves files from before a lost relocation](bugs/recovery/a-discard-leaves-files-from-before-a-lost-relocation.md) | 2027-01-09 | open | recovery/78 |
+| [A discard leaves files from before a lost relocation](bugs/recovery/a-discard-leaves-files-from-before-a-lost-relocation.md) | 2027-01-09 | fixed | recovery/78 |
 | [A discard left a lost table's files at a former location](bugs/recovery/a-discard-left-a-lost-tables-files-at-a-former-location.md) | 2027-01-09 | fixed | operator/06 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A discard refused the export's number](bugs/recovery/a-discard-refused-the-exports-number.md) | 2027-01-09 | fixed |  |
+| [A discard while a log is detached is forgotten once it returns](bugs/recovery/a-discard-while-a-log-is-detached-is-forgotten.md) | 2027-01-09 | fixed | leads/97 |
 | [A discarded copy hid a later loss](bugs/recovery/a-discarded-copy-hid-a-later-loss.md) | 2027-01-09 | fixed |  |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
 | [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | fixed | leads/68 |
@@ -664,15 +672,20 @@
 | [A former location was never freed after a restore](bugs/recovery/a-former-location-was-never-freed-after-a-restore.md) | 2027-01-09 | fixed | recovery/21 |
 | [A keyed table dropped the export's missing rows](bugs/recovery/a-keyed-table-drops-the-exports-missing-rows.md) | 2027-01-09 | fixed | recovery/61 |
 | [A later record stood in for its own update](bugs/recovery/a-later-record-stood-in-for-its-own-update.md) | 2027-01-09 | fixed |  |
+| [A later store with a relative location is in no export](bugs/recovery/a-later-store-with-a-relative-location-is-in-no-export.md) | 2027-01-09 | fixed | inputs/95 |
 | [A later table with relative locations is in no export](bugs/recovery/a-later-table-with-relative-locations-is-in-no-export.md) | 2027-01-09 | fixed | recovery/98, operator/31, operator/32 |
 | [A later table's bad record was listed twice](bugs/recovery/a-later-tables-bad-record-was-listed-twice.md) | 2027-01-09 | fixed |  |
 | [A log was kept anew after its discard](bugs/recovery/a-log-was-kept-anew-after-its-discard.md) | 2027-01-09 | fixed | operator/05 |
-| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | open | leads/40 |
+| [A lost column's values went to a column that is named like its field](bugs/recovery/a-lost-field-filled-a-column-of-its-name.md) | 2027-01-09 | fixed |  |
+| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | fixed | leads/40 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
+| [A purge does not name a salvaged row's record](bugs/recovery/a-purge-does-not-name-a-salvaged-rows-record.md) | 2027-01-09 | fixed | outside/97 |
 | [A purge ends while the former metadata is needed](bugs/recovery/a-purge-ends-while-the-former-metadata-is-needed.md) | 2027-01-09 | fixed | recovery/73 |
 | [A purge passed a kept file that had the row](bugs/recovery/a-purge-passed-a-kept-file.md) | 2027-01-09 | fixed | recovery/44 |
 | [A purge passed rows that a restore kept](bugs/recovery/purge-passes-rows-that-a-restore-keeps.md) | 2027-01-09 | fixed | recovery/65 |
+| [A purge passes a corrected row in a kept file](bugs/recovery/a-purge-passes-a-corrected-row-in-a-kept-file.md) | 2027-01-09 | fixed | leads/99 |
 | [A purge passes a lost table's kept files](bugs/recovery/a-purge-passes-a-lost-tables-kept-files.md) | 2027-01-09 | fixed | recovery/95 |
+| [A purge succeeds on a catalog that went back](bugs/recovery/a-purge-succeeds-on-a-catalog-that-went-back.md) | 2027-01-09 | fixed | leads/95 |
 | [A relocated later table was in no export](bugs/recovery/a-relocated-later-table-was-in-no-export.md) | 2027-01-09 | fixed | operator/08 |
 | [A relocated log is kept for a corrected row](bugs/recovery/a-relocated-log-is-kept-for-a-corrected-row.md) | 2027-01-09 | fixed | recovery/71 |
 | [A relocation leaves a lost table's rows behind](bugs/recovery/a-relocation-leaves-a-lost-tables-rows-behind.md) | 2027-01-09 | fixed | recovery/97 |
@@ -693,7 +706,7 @@
 | [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
 | [A second change of schema makes sound copies seem altered](bugs/recovery/a-second-change-of-schema-makes-sound-copies-seem-altered.md) | 2027-01-09 | fixed | recovery/70 |
 | [A second restore exports discarded rows again](bugs/recovery/a-second-restore-exports-discarded-rows-again.md) | 2027-01-09 | fixed | recovery/96 |
-| [A second salvage exported discarded rows again](bugs/recovery/a-second-salvage-exported-discarded-rows.md) | 2027-01-09 | fixed |  |
+| [A second salvage exported discarded rows again](bugs/recovery/a-second-salvage-exported-discarded-rows.md) | 2027-01-09 | fixed | recovery/36 |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
 | [A table that a restore lost held its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | fixed | leads/64 |
 | [A table that an earlier release created after its backup was in no export](bugs/recovery/a-later-table-of-an-earlier-release-is-in-no-export.md) | 2027-01-09 | fixed |  |
@@ -703,14 +716,17 @@
 | [An earlier collector leaves a dropped reader listed](bugs/recovery/an-earlier-collector-leaves-a-dropped-reader-listed.md) | 2027-01-09 | fixed | recovery/74 |
 | [An earlier release's check passes over a notice](bugs/recovery/an-earlier-check-passes-over-a-notice.md) | 2027-01-09 | fixed | core/60 |
 | [An earlier release's discard gives rows up uncounted](bugs/recovery/an-earlier-discard-gives-rows-up-uncounted.md) | 2027-01-09 | fixed | core/61 |
+| [An earlier release's lost file fills another column](bugs/recovery/an-earlier-releases-lost-file-fills-another-column.md) | 2027-01-09 | fixed | leads/98 |
+| [An earlier release's second table of a name is in no export](bugs/recovery/an-earlier-releases-second-table-of-a-name-is-in-no-export.md) | 2027-01-09 | fixed | leads/96 |
 | [An emptied voter backed up into an empty mount point](bugs/recovery/an-emptied-voter-backed-up-into-an-empty-mount-point.md) | 2027-01-09 | fixed |  |
+| [An export by id has a moved row twice](bugs/recovery/an-export-by-id-has-a-moved-row-twice.md) | 2027-01-09 | fixed | inputs/96 |
 | [An export called a row missing that a record had deleted](bugs/recovery/an-export-revived-a-row-that-a-record-had-deleted.md) | 2027-01-09 | fixed | keyed/12 |
 | [An export confuses a row store's new rows with lost ones](bugs/recovery/export-confuses-a-row-stores-new-rows-with-lost-ones.md) | 2027-01-09 | fixed | leads/61 |
 | [An export takes an unmounted row store for empty](bugs/recovery/export-takes-an-unmounted-row-store-for-empty.md) | 2027-01-09 | fixed | leads/67 |
 | [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
-| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33, operator/33 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33, recovery/34, operator/33 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
@@ -779,7 +795,7 @@
 | [A long row of a row store ended the front](bugs/security/a-long-row-of-a-row-store-ended-the-front.md) | 2027-01-09 | fixed | queries/94 |
 | [A pool's key redefined a followed source](bugs/security/a-pools-key-redefined-a-followed-source.md) | 2027-01-09 | fixed | core/06 |
 | [A principal kept a SQL server starting runners](bugs/security/a-principal-kept-a-sql-server-starting-runners.md) | 2027-01-09 | fixed | K26 |
-| [A principal used up another's request id](bugs/security/a-principal-used-up-anothers-request-id.md) | 2027-01-09 | fixed | suspects/18, K27 |
+| [A principal used up another's request id](bugs/security/a-principal-used-up-anothers-request-id.md) | 2027-01-09 | fixed | suspects/55, suspects/18, K27 |
 | [A principal's large writes slowed the others](bugs/security/a-principals-large-writes-slowed-the-others.md) | 2027-01-09 | fixed | suspects/60 |
 | [A purge left a SQL server's copy](bugs/security/a-purge-left-a-sql-servers-copy.md) | 2027-01-09 | fixed | rows/20, K47 |
 | [A runner had all the server's secrets](bugs/security/a-runner-had-all-the-servers-secrets.md) | 2027-01-09 | open | suspects/20, K28 |
@@ -845,12 +861,15 @@
 | [A schema's id in a header was ignored](bugs/stores/schema-ids-in-headers.md) | 2027-01-08 | fixed |  |
 | [A wide row or a long key stopped its lane on the way into PostgreSQL](bugs/stores/wide-rows-and-long-keys.md) | 2027-01-08 | fixed |  |
 | [An append to a replaced segment was doubled](bugs/stores/an-append-to-a-replaced-segment-was-doubled.md) | 2027-01-08 | fixed |  |
+| [A damaged file that its owner has removed fails its group for good](bugs/stores/a-removed-damaged-file-fails-its-group.md) | 2027-01-09 | open | outside/96 |
 | [A deep Avro record stopped all lanes](bugs/stores/a-deep-avro-record-stopped-all-lanes.md) | 2027-01-09 | fixed | outside/59 |
 | [A default that stood for a null was stored](bugs/stores/a-default-that-stood-for-a-null-was-stored.md) | 2027-01-09 | open | keyed/83, keyed/84 |
 | [A delete was set aside for a field that it does not need](bugs/stores/a-delete-was-set-aside-for-another-field.md) | 2027-01-09 | fixed | keyed/13, K8 |
 | [A field that was added through the API broke its struct](bugs/stores/a-field-added-through-the-api-broke-its-struct.md) | 2027-01-09 | fixed | outside/71 |
-| [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | fixed | K15, outside/19 |
+| [A flipped bit in an attached page goes unnoticed](bugs/stores/a-flipped-bit-in-an-attached-page-goes-unnoticed.md) | 2027-01-09 | fixed | K15, outside/19, outside/33 |
 | [A followed table repeated rows of the log](bugs/stores/a-followed-table-repeated-rows-of-the-log.md) | 2027-01-09 | open | K16, outside/70 |
+| [A follower takes a damaged file for sound after an expiry](bugs/stores/a-follower-takes-damage-for-sound-after-an-expiry.md) | 2027-01-09 | open | outside/98 |
+| [A huge name of a field filled a shared heap](bugs/stores/a-huge-field-name-filled-a-shared-heap.md) | 2027-01-09 | fixed |  |
 | [A load was confirmed into an older copy of its file store](bugs/stores/a-load-went-into-an-older-copy-of-the-store.md) | 2027-01-09 | fixed | recovery/04 |
 | [A local log's floor was lost with its holds](bugs/stores/a-local-logs-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed | recovery/26 |
 | [A map with a long key could be written, but not read](bugs/stores/a-long-key-of-a-map-was-unreadable.md) | 2027-01-09 | fixed | inputs/52 |
@@ -861,6 +880,8 @@
 | [A proxy's 404 set sound records aside](bugs/stores/a-proxys-404-set-sound-records-aside.md) | 2027-01-09 | fixed | rows/01, outside/04 |
 | [A record with both the key and the path `m.ts` failed under a format](bugs/stores/a-key-beside-its-path-failed-under-a-format.md) | 2027-01-09 | fixed | K46 |
 | [A record's own scale and unit were ignored](bugs/stores/a-records-own-scale-and-unit-were-ignored.md) | 2027-01-09 | fixed | keyed/18 |
+| [A replacement takes a damaged attached file for sound](bugs/stores/a-replacement-takes-damage-for-sound.md) | 2027-01-09 | fixed | outside/95 |
+| [A role without grants was told to salvage](bugs/stores/a-role-without-grants-was-told-to-salvage.md) | 2027-01-09 | fixed |  |
 | [A snapshot's rows lost their values in the order's columns](bugs/stores/a-snapshot-erased-the-orders-values.md) | 2027-01-09 | fixed | keyed/19 |
 | [A sound Avro record under a dotted key was set aside](bugs/stores/a-sound-avro-record-under-a-dotted-key-was-set-aside.md) | 2027-01-09 | fixed | outside/65 |
 | [A table with a partition of fixed bytes was refused](bugs/stores/a-partition-of-fixed-bytes-was-refused.md) | 2027-01-09 | fixed | outside/15 |
@@ -868,24 +889,27 @@
 | [A tombstone with an optional Avro key deleted nothing](bugs/stores/a-tombstone-with-an-optional-avro-key-deleted-nothing.md) | 2027-01-09 | fixed | outside/58 |
 | [A topic's floor was lost with its holds](bugs/stores/a-topics-floor-was-lost-with-its-holds.md) | 2027-01-09 | fixed |  |
 | [A truncated log could not be attached again](bugs/stores/a-truncated-log-could-not-be-attached-again.md) | 2027-01-09 | fixed | rows/44 |
+| [A worker that may not write to a log's first lane could not join it](bugs/stores/a-worker-that-may-not-write-to-lane-0-could-not-join.md) | 2027-01-09 | fixed |  |
 | [A wrong total refused a sound attached table](bugs/stores/a-wrong-total-refused-an-attached-table.md) | 2027-01-09 | fixed | again/03 |
 | [An added column hid the owner's values](bugs/stores/an-added-column-hid-an-owners-values.md) | 2027-01-09 | fixed | K17 |
 | [An added column made old Avro and Protobuf records bad](bugs/stores/an-added-column-made-old-records-bad.md) | 2027-01-09 | fixed | outside/53 |
 | [An added inner field read its namesake](bugs/stores/an-added-inner-field-read-its-namesake.md) | 2027-01-09 | fixed | outside/60 |
 | [An attached decimal in split bytes failed every query](bugs/stores/an-attached-decimal-in-split-bytes-failed.md) | 2027-01-09 | fixed | again/04, K46 |
 | [An attached table's deleted row came back](bugs/stores/an-owners-deleted-row-came-back.md) | 2027-01-09 | fixed | outside/01 |
+| [An earlier attachment lets a misfit field be added](bugs/stores/an-earlier-attachment-lets-a-misfit-field-be-added.md) | 2027-01-09 | open | leads/55 |
 | [An ingested null read as a field of another column](bugs/stores/an-ingested-null-read-as-a-field-of-another-column.md) | 2027-01-09 | fixed | inputs/53 |
 | [An inner field took a name that an earlier snapshot had freed](bugs/stores/an-inner-field-took-a-name-that-an-earlier-snapshot-had-freed.md) | 2027-01-09 | fixed |  |
 | [An optional Protobuf field read as its declared default](bugs/stores/an-unsent-protobuf-field-read-as-its-default.md) | 2027-01-09 | fixed | outside/54 |
 | [An upgrade turned an inner field into a retired one](bugs/stores/an-upgrade-turned-an-inner-field-into-a-retired-one.md) | 2027-01-09 | fixed | outside/62 |
 | [Another inner field took a dropped one's place](bugs/stores/another-inner-field-took-a-dropped-ones-place.md) | 2027-01-09 | fixed | outside/61 |
+| [Avro's big-decimal did not fit a decimal](bugs/stores/avros-big-decimal-did-not-fit.md) | 2027-01-09 | fixed |  |
 | [Cached files whose key had gone were never replaced](bugs/stores/files-whose-key-had-gone-were-never-replaced.md) | 2027-01-09 | fixed |  |
 | [Equality deletes by a dropped column were refused](bugs/stores/equality-deletes-by-a-dropped-column-were-refused.md) | 2027-01-09 | fixed | outside/16 |
 | [Garbage stopped a partition before a registry without GUIDs](bugs/stores/garbage-stopped-a-partition-before-a-registry-without-guids.md) | 2027-01-09 | fixed | outside/63 |
 | [Inner fields of an attached table went by name](bugs/stores/inner-fields-of-attached-tables-went-by-name.md) | 2027-01-09 | fixed | outside/02, outside/03, outside/08, outside/09, outside/10, outside/55 |
 | [Nanoseconds beside split bytes failed a query](bugs/stores/nanoseconds-beside-split-bytes-failed.md) | 2027-01-09 | fixed |  |
 | [Old schemas piled up until a table could not be read](bugs/stores/old-schemas-piled-up.md) | 2027-01-09 | fixed | stress/03 |
-| [One attached map stops other tables for good](bugs/stores/one-attached-map-stopped-other-tables.md) | 2027-01-09 | fixed | engines/57 |
+| [One attached map stops other tables for good](bugs/stores/one-attached-map-stopped-other-tables.md) | 2027-01-09 | open | engines/57, outside/56 |
 | [Protobuf other than proto3 gave other values](bugs/stores/protobuf-other-than-proto3-gave-other-values.md) | 2027-01-09 | fixed | outside/64 |
 | [Protobuf types that a registry knows by itself were not read](bugs/stores/protobuf-types-that-a-registry-knows-were-not-read.md) | 2027-01-09 | fixed | outside/05, outside/06 |
 | [Protobuf's JSON values were misread](bugs/stores/protobufs-json-values-were-misread.md) | 2027-01-09 | fixed | outside/12, outside/18 |
@@ -944,7 +968,7 @@
 | [A long numeral held a pool's slots](bugs/workers/a-long-numeral-held-a-pools-slots.md) | 2027-01-07 | fixed | N203 |
 | [A renamed log was kept for records that its table never took](bugs/workers/a-renamed-log-was-kept-for-records-that-it-never-took.md) | 2027-01-07 | fixed | N193, N228 |
 | [A roster that was made again forgot the other tables](bugs/workers/a-new-roster-forgot-the-other-tables.md) | 2027-01-07 | fixed | N220 |
-| [A row of many long values ended every pool](bugs/workers/a-row-of-many-long-values-ended-every-pool.md) | 2027-01-07 | open | N235, N237, N238 |
+| [A row of many long values ended every pool](bugs/workers/a-row-of-many-long-values-ended-every-pool.md) | 2027-01-07 | fixed | N235, N237, N238 |
 | [A source without recorded bounds was freed without a search](bugs/workers/a-source-without-recorded-bounds-was-freed-without-a-search.md) | 2027-01-07 | fixed | N133 |
 | [A stale proof spared the search for copies](bugs/workers/a-stale-proof-spared-the-search-for-copies.md) | 2027-01-07 | fixed | N130 |
 | [An endless round stopped its queue](bugs/workers/an-endless-round-stopped-its-queue.md) | 2027-01-07 | fixed | N205, N206 |
@@ -971,29 +995,36 @@
 | [A collector with a list of locations trimmed the records of a table that the list left out](bugs/workers/a-collector-passed-over-a-real-reader-of-its-log.md) | 2027-01-09 | fixed | K1 |
 | [A column's default keeps a deleted row](bugs/workers/a-column-default-kept-a-deleted-row.md) | 2027-01-09 | fixed | keyed/63 |
 | [A copy beside a loaded file doubled it](bugs/workers/a-copy-beside-a-loaded-file-doubled-it.md) | 2027-01-09 | fixed | inputs/08, K23 |
+| [A corrected row of a failed ingest was doubled](bugs/workers/a-corrected-row-of-a-failed-ingest-was-doubled.md) | 2027-01-09 | fixed | inputs/33 |
 | [A damaged record stops every lane of a keyed table](bugs/workers/a-damaged-record-stopped-every-lane-of-a-keyed-table.md) | 2027-01-09 | fixed | keyed/64 |
 | [A deferrable key's row was lost to the rule for defaults](bugs/workers/a-deferred-keys-row-was-taken-for-a-default.md) | 2027-01-09 | fixed | clients/01 |
 | [A delete became a row when a table was keyed again](bugs/workers/a-delete-became-a-row-when-a-table-was-keyed-again.md) | 2027-01-09 | open | keyed/24, keyed/80, K7 |
 | [A delete that `table upsert` applied was not remembered](bugs/workers/a-delete-that-keying-applied-was-not-remembered.md) | 2027-01-09 | fixed | keyed/31 |
 | [A delete was taken for a deferred key's, and a deferred key's for an ordinary one](bugs/workers/a-delete-was-taken-for-a-deferred-keys.md) | 2027-01-09 | fixed | keyed/34 |
+| [A failed ingest's row is unknown once its values are gone](bugs/workers/a-failed-ingests-row-is-unknown-once-its-values-are-gone.md) | 2027-01-09 | open | inputs/55 |
+| [A failing file store stops a keyed publish](bugs/workers/a-failing-file-store-stops-a-keyed-publish.md) | 2027-01-09 | open | suspects/63 |
 | [A footer's notes were ignored](bugs/workers/a-footers-notes-were-ignored.md) | 2027-01-09 | fixed | inputs/15, inputs/21, inputs/32 |
 | [A keyed table was thought to wait for ever in a pool without room](bugs/workers/a-keyed-table-was-thought-to-wait-in-a-small-pool.md) | 2027-01-09 | fixed | K35 |
 | [A killed pool hid events for longer than its claims](bugs/workers/a-killed-pool-hid-events-for-longer-than-its-claims.md) | 2027-01-09 | fixed | suspects/23, K33 |
+| [A large change of deferred keys lost rows](bugs/workers/a-large-change-of-deferred-keys-lost-rows.md) | 2027-01-09 | fixed |  |
 | [A late read doubled a key](bugs/workers/a-late-read-doubled-a-key.md) | 2027-01-09 | fixed | faults/42 |
 | [A link lost a partition's value](bugs/workers/a-link-lost-a-partitions-value.md) | 2027-01-09 | fixed | inputs/02, inputs/03, inputs/04 |
 | [A linked file was loaded twice](bugs/workers/a-linked-file-is-loaded-twice.md) | 2027-01-09 | fixed | inputs/44 |
 | [A load forgot all but its last 20,000 files](bugs/workers/a-load-forgot-all-but-its-last-20000-files.md) | 2027-01-09 | fixed | inputs/76, K18 |
 | [A load mistook a directory's values](bugs/workers/a-load-mistook-a-directorys-values.md) | 2027-01-09 | fixed | inputs/06, inputs/07 |
 | [A load skipped another file of equal bytes](bugs/workers/a-load-skipped-another-file-of-equal-bytes.md) | 2027-01-09 | fixed | inputs/77, K23 |
+| [A load took a numbered name for a copy](bugs/workers/a-load-took-a-numbered-name-for-a-copy.md) | 2027-01-09 | fixed | inputs/08 |
 | [A load under a name was forgotten](bugs/workers/a-load-under-a-name-was-forgotten.md) | 2027-01-09 | fixed | inputs/20, inputs/25 |
+| [A load with `--again` added a copy that was skipped](bugs/workers/a-load-with-again-added-a-skipped-copy.md) | 2027-01-09 | fixed | inputs/66 |
 | [A log is trimmed under a table that came back](bugs/workers/a-log-was-trimmed-under-a-table-that-came-back.md) | 2027-01-09 | fixed | keyed/62 |
-| [A log that was attached again after a gap was kept](bugs/workers/a-log-that-was-resumed-after-a-gap-was-kept.md) | 2027-01-09 | fixed | stores/72 |
+| [A log that was attached again after a gap was kept](bugs/workers/a-log-that-was-resumed-after-a-gap-was-kept.md) | 2027-01-09 | open | stores/72, recovery/55 |
 | [A long array in a plain string column turned null](bugs/workers/a-long-array-in-a-string-turned-null.md) | 2027-01-09 | fixed |  |
+| [A meant repeat that starts in an outage is refused](bugs/workers/a-repeat-that-starts-in-an-outage-is-refused.md) | 2027-01-09 | open | inputs/56 |
 | [A mended ingest was taken for a new one](bugs/workers/a-mended-ingest-was-taken-for-a-new-one.md) | 2027-01-09 | fixed | inputs/13, inputs/14, K18 |
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
 | [A mended record replaced a newer one of another lane](bugs/workers/a-mended-record-replaced-a-newer-one.md) | 2027-01-09 | fixed |  |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
-| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | open | keyed/41 |
+| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | fixed | keyed/41 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
 | [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
@@ -1001,22 +1032,25 @@
 | [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
 | [A purge offered no way to erase the order of remembered deletes](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | fixed | leads/11, leads/85 |
 | [A purge succeeded while a row store or a former location still had the row](bugs/workers/a-purge-took-unsearched-places-for-empty.md) | 2027-01-09 | fixed | rows/08, rows/17, leads/13 |
+| [A remap leaves old values to a column that is added](bugs/workers/a-remap-left-old-values-to-an-added-column.md) | 2027-01-09 | fixed | keyed/67 |
 | [A remap showed the placeholder](bugs/workers/a-remap-showed-the-placeholder.md) | 2027-01-09 | fixed | keyed/52 |
 | [A renamed file from an archive is doubled](bugs/workers/a-renamed-file-from-an-archive-is-doubled.md) | 2027-01-09 | fixed | inputs/60 |
 | [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
-| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | open | keyed/70 |
+| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | fixed | keyed/70 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
-| [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | open | catalog/02, keyed/43 |
+| [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | fixed | catalog/02, keyed/43 |
 | [A replay without an order undid changes](bugs/workers/a-replay-without-an-order-undid-changes.md) | 2027-01-09 | fixed | keyed/14, K6 |
-| [A row that returned to its deferred key was doubled](bugs/workers/a-row-that-returned-to-its-deferred-key-was-doubled.md) | 2027-01-09 | open | keyed/72 |
+| [A row that returned to its deferred key was doubled](bugs/workers/a-row-that-returned-to-its-deferred-key-was-doubled.md) | 2027-01-09 | fixed | keyed/72 |
 | [A row with its delete's order vanished](bugs/workers/a-row-with-its-deletes-order-vanished.md) | 2027-01-09 | fixed | leads/05 |
 | [A second download of a loaded file was refused](bugs/workers/a-second-download-was-refused.md) | 2027-01-09 | fixed | inputs/08 |
+| [A second snapshot filled no added column](bugs/workers/a-second-snapshot-filled-no-added-column.md) | 2027-01-09 | fixed | keyed/86 |
 | [A short array of a wide row turned null](bugs/workers/a-short-array-of-a-wide-row-turned-null.md) | 2027-01-09 | fixed |  |
+| [A similar input ended a paused ingest](bugs/workers/a-similar-input-ended-a-paused-ingest.md) | 2027-01-09 | fixed |  |
 | [A skipped copy counted as loaded](bugs/workers/a-skipped-copy-counted-as-loaded.md) | 2027-01-09 | fixed | clients/03 |
 | [A skipped copy makes the table forget the original](bugs/workers/a-skipped-copy-makes-the-table-forget-the-original.md) | 2027-01-09 | fixed | inputs/61 |
-| [A slow broker delays a takeover](bugs/workers/a-slow-broker-delays-a-takeover.md) | 2027-01-09 | open | suspects/50 |
+| [A slow broker delays a takeover](bugs/workers/a-slow-broker-delays-a-takeover.md) | 2027-01-09 | fixed | suspects/50 |
 | [A slow statement gave up its claim](bugs/workers/a-slow-statement-gave-up-its-claim.md) | 2027-01-09 | fixed | rows/42 |
 | [A slow store was taken for a hung one](bugs/workers/a-slow-store-was-taken-for-a-hung-one.md) | 2027-01-09 | fixed | P51 |
 | [A small file of corrections ended every pool](bugs/workers/a-small-file-of-corrections-ended-every-pool.md) | 2027-01-09 | fixed | rows/49 |
@@ -1030,7 +1064,7 @@
 | [A table from before the upgrade could not be keyed again](bugs/workers/a-table-from-before-the-upgrade-could-not-be-keyed-again.md) | 2027-01-09 | fixed | core/31 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
-| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | open | keyed/71 |
+| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | fixed | keyed/71 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
 | [A truncation left other lanes' rows of its own order](bugs/workers/a-truncation-left-rows-of-its-own-order.md) | 2027-01-09 | fixed |  |
 | [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
@@ -1054,10 +1088,11 @@
 | [Hidden and uncommitted files were loaded](bugs/workers/hidden-and-uncommitted-files-were-loaded.md) | 2027-01-09 | fixed | inputs/09, inputs/10, inputs/11, inputs/12 |
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
 | [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
-| [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | open | catalog/04, keyed/44 |
-| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | open | keyed/73 |
+| [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | fixed | catalog/04, keyed/44 |
+| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | fixed | keyed/73 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
+| [Near doubles were taken for a failed ingest's rows](bugs/workers/near-doubles-were-taken-for-a-failed-ingests-rows.md) | 2027-01-09 | fixed | inputs/65 |
 | [One equal row ends another job's live ingest](bugs/workers/one-equal-row-ends-another-jobs-live-ingest.md) | 2027-01-09 | fixed | inputs/63 |
 | [One hung read stopped every later reader](bugs/workers/one-hung-read-stopped-every-later-reader.md) | 2027-01-09 | fixed | rows/15 |
 | [One slow count kept the health wrong](bugs/workers/one-slow-count-kept-the-health-wrong.md) | 2027-01-09 | fixed | newcomer/06 |
@@ -1065,6 +1100,7 @@
 | [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
 | [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
 | [Replaced cached files stayed under an old pin, and in an idle catalog](bugs/workers/replaced-cached-files-stayed-under-an-old-pin.md) | 2027-01-09 | fixed | suspects/16 |
+| [Schema changes starve a keyed publisher](bugs/workers/schema-changes-starve-a-keyed-publisher.md) | 2027-01-09 | fixed | suspects/62 |
 | [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
 | [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
 | [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |

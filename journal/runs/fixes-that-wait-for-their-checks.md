@@ -1,10 +1,9 @@
-# Fixes that wait for their checks
+# Fixes that waited for their checks
 
-Date: 2027-01-09. Area: checks. Status: open.
+Date: 2027-01-09. Area: checks. Status: past.
 
-These were ready too late for an independent test and a whole run of CI. They are not in the product, and their bugs are among the known issues. `git am --3way` applies each file.
+Two patches were ready too late for an independent test and a whole run of CI, and so missed e5eb667c.
 
-- [runners-heaps-and-verify.patch](data/unmerged/runners-heaps-and-verify.patch) hides the SQL server's secrets from its runners with Landlock (suspects/20), and passes a login class its variables.
-  It bounds PostgreSQL's bookkeeping and the sum of footers, and mends engines/81, decimals in `BYTE_STREAM_SPLIT`, and two error messages.
-  None of its tests was seen to fail without it. Landlock ran only as root on JDK 17, and two existing tests had to move their heap dumps.
-- [later-tables-on-s3.patch](data/unmerged/later-tables-on-s3.patch) lets the export find an earlier release's later table on S3. Its case failed on MinIO before, and passed after.
+- [runners-heaps-and-verify.patch](data/unmerged/runners-heaps-and-verify.patch) applies to e5eb667c. Its bounds on heaps, its login classes' variables and its smaller mends have since landed, each with a test that was seen to fail.
+  Its Landlock for the SQL server's runners [has not](../bugs/security/a-runner-had-all-the-servers-secrets.md).
+- The other let the export find an earlier release's later table on S3, and has landed.
