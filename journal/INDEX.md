@@ -678,6 +678,7 @@
 | [A log was kept anew after its discard](bugs/recovery/a-log-was-kept-anew-after-its-discard.md) | 2027-01-09 | fixed | operator/05 |
 | [A lost column's values went to a column that is named like its field](bugs/recovery/a-lost-field-filled-a-column-of-its-name.md) | 2027-01-09 | fixed |  |
 | [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | fixed | leads/40 |
+| [A lost table's attached store is in no export](bugs/recovery/a-lost-tables-attached-store-is-in-no-export.md) | 2027-01-09 | fixed | recovery/88 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
 | [A purge does not name a salvaged row's record](bugs/recovery/a-purge-does-not-name-a-salvaged-rows-record.md) | 2027-01-09 | fixed | outside/97 |
 | [A purge ends while the former metadata is needed](bugs/recovery/a-purge-ends-while-the-former-metadata-is-needed.md) | 2027-01-09 | fixed | recovery/73 |

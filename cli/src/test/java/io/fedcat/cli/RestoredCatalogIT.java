@@ -114,6 +114,8 @@ class RestoredCatalogIT {
             later.add("table attach TABLE -f "
                     + Files.writeString(dir.resolve(kind + ".yaml"), source.formatted(kind, "t", ", lanes: 1")));
         }
+        later.add("table attach t.u -f "
+                + Files.writeString(dir.resolve("more.yaml"), source.formatted("rows", "u", ", lanes: 1")));
         String old = " --store-dir " + dir.resolve("old");
         Path rows = Files.writeString(dir.resolve("rows.csv"), "id\n1\n");
         try (LocalCluster original = cluster("original").start()) {
@@ -125,6 +127,7 @@ class RestoredCatalogIT {
             later.forEach(command -> table.run(command + old).text());
             table.run("ingest TABLE --source log " + rows).text();
             table.run("ingest TABLE --source rows " + rows).text();
+            table.run("ingest t.u " + rows).text();
         }
         try (LocalCluster restored =
                 cluster("restored").restoring(dir.resolve("backup")).start()) {

@@ -14,6 +14,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.NamePlates;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.Tenancy;
 import java.io.IOException;
@@ -87,7 +88,9 @@ public final class FormerStoreDirectories {
         Table table = Blocking.await(catalog.cut(name)).table();
         BiPredicate<Stores, Tenancy> hadTheSource = (stores, tenancy) -> tenancy.kind() == SourceKind.LOG
                 ? isForgotten(catalog, tenancy) && wasHeldBefore(restoredAt, stores, tenancy)
-                : Stream.concat(Stream.of(table.id()), stores.namePlatesAround(table).keySet().stream())
+                : Stream.concat(
+                                Stream.of(table.id()),
+                                stores.namePlatesAround(table).values().stream().map(NamePlates.Plate::tableId))
                         .anyMatch(id -> id < restoredAt && hasDirectory(tenancy, id));
         return find(catalog, name, List.of(source), given, hadTheSource);
     }
