@@ -134,8 +134,8 @@ class Clients:
         """Statements take only keys that surely have a row, so that their counts are known."""
         live: set[int] = set()
         while s.r.rest(rng.uniform(0, 1)) or s.r.writing:
-            if len(live) < 10 or rng.random() < 0.45:
-                keys = rng.sample(range(KEYS), rng.choice([3, 15, 50]))
+            if len(live) < 10 or rng.random() < 0.2:
+                keys = rng.sample(range(KEYS), rng.choice([15, 50]) if live else 100)
                 stamp, records = s.begin("ingest", dict.fromkeys(keys, "put"))
                 with open(path := f"{s.sys.dir}/input/keyed.jsonl", "w") as f:
                     f.writelines(json.dumps(record) + "\n" for record in records)
