@@ -5,7 +5,7 @@ Date: 2027-01-09. Area: testing. Status: past.
 An independent check, on four cores of a busy machine. No run lost a row or gave a wrong answer. It found two bugs, both of which only stop a keyed table's publishing:
 [schema changes starve its publisher](../bugs/workers/schema-changes-starve-a-keyed-publisher.md), and [a failing file store stops it](../bugs/workers/a-failing-file-store-stops-a-keyed-publish.md).
 
-To repeat it, which took 15 minutes: `harness/rows/everything 4 120`. While the first bug is open, that can exit with 1 and `no more ['hand-offs from the log of r.keyed']`.
+To repeat it, which took 15 minutes: `harness/rows/everything 4 120`. While the first bug is open, that will often exit with 1 on few cores, with `no more ['hand-offs from the log of r.keyed']`.
 
 ## The promises
 
@@ -60,11 +60,11 @@ Each rows run had Kafka, PostgreSQL and MinIO. No run was repeated.
 | 4 | `everything`: R, 5 voters, 120 s | 35 | 17,761 rows, 33 loads, 619 corrections, 291 answers, 268 keyed writes, 316 keyed answers, 96 runs of `changes`, 3,349 cuts | 27 of 27 | passed |
 | 4 | `everything`: C, 5 secured voters, 180 s | 69 | 106,181 calls | 32 of 32 | passed |
 | 5 | R with only the keyed table's clients, 180 s | 50 | 357 keyed writes, 79 of them statements, 3,045 replays, 333 answers, 28 runs of `changes` | 5 of 5 | no violation |
-RUN6
+| 6 | R, 5 voters, 90 s of `power_cut,bad_disk,slow_disks,failing_disk,kill,freeze,server,server` | 23 | 12,092 rows, 609 corrections, 291 answers, 391 keyed answers, 113 runs of `changes`, 4,102 cuts | 27 of 27 | **failed** in one lull, with the signs of the first bug, though no stack was taken. It was stopped for lack of time before its last reads. No wrong answer until then |
 | 2601 | C, 5 voters, `syncs,disks,kills,bare_majority`, 150 s | 47 | 48,426 calls | not planted | passed |
 | 2602 | C, 5 secured voters, 120 s, beside another run | 23 | 24,711 calls | not planted | no violation, but incomplete: no hand-off from rows to files was saved |
 
-After seed 3, the clients were made to yield the cores to nodes and stores, and the keyed client to ingest less often, since an ingest took 30 s. Both make the first bug rarer. The schema changes that bring it were kept.
+After seed 3, the clients were made to yield the cores to nodes and stores, and the keyed client to ingest less often, since an ingest took 30 s. Both may make the first bug rarer. The schema changes that bring it were kept.
 
 **Slow stores against hung ones.** Two pools ran a table on all three stores and a keyed one. With 1 s for each request to S3, 0.5 s to PostgreSQL or 0.7 s to Kafka, for 70 to 90 s each, no claim was given up,
 and rows went on moving, though from PostgreSQL to files none within its 70 s. When only one pool's writes to S3 hung, the other had both tables within 25 s, and the four late commits were refused. All 8,444 rows were there once.
