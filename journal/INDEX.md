@@ -281,6 +281,7 @@
 | [The operator's tools at b23ec63d](runs/the-operators-tools-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The promise check at 3ab93d18](runs/the-promise-check-at-3ab93d18.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
+| [The promise check at e5eb667c](runs/the-promise-check-at-e5eb667c.md) | 2027-01-09 | past |  |
 | [The promises at 30b91500](runs/the-promises-at-30b91500.md) | 2027-01-09 | past |  |
 | [The promises, after signed caches and hand-overs](runs/the-promises-after-signed-caches-and-hand-overs.md) | 2027-01-09 | past |  |
 | [The tests of keyed tables, against 30b91500](runs/keyed-tests-against-30b91500.md) | 2027-01-09 | past |  |
