@@ -13,7 +13,7 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: recovery/36.
 **Not chosen.** The ranges that had moved by the discard, which row stores note already. They include the rows that the table still had, whose later loss must be `missing`.
 
 **An earlier release's discard** (recovery/36) left only those ranges, or the same mark in a log as a collector does. A salvage now finds that the table was salvaged and discarded before and has no such note, and leaves a blank one that says so.
-Until the next discard, the export then compares by values: of equal rows one is `missing`, and none if the table has or had another. The rest go to `other`, also if they were equal by chance.
+Until the next discard, an export that finds [more rows than were lost since](a-second-salvage-calls-equal-rows-other.md) compares by values: of equal rows one is `missing`, and none if the table has or had another. The rest go to `other`, also if they were equal by chance.
 The bounds in the lost files' manifests would not do, since a compacted file spans the origins that were given up.
 
 **Test.** `DiscardedRowsIT`, and the simulation's seeds from 2000000 on.

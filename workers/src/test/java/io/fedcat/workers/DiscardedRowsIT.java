@@ -82,12 +82,7 @@ class DiscardedRowsIT extends OnOwnCatalog {
         shipments.ingest(source, 2);
         shipments.move(source, FILES);
         discard();
-        for (Source each : shipments.table().sources()) {
-            Board board = shipments.stores().open(shipments.table(), each).noticeBoard();
-            board.remove(board.read().keySet().stream()
-                    .filter(name -> name.startsWith("places-discarded-"))
-                    .toList());
-        }
+        removeTheDiscardsNotes();
         if (isOneDeleted) {
             delete(0);
         }
@@ -189,6 +184,33 @@ class DiscardedRowsIT extends OnOwnCatalog {
         moveAndLoseAll(LOG);
 
         assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void equalRowsAreAllMissingAfterADiscardThatHadNoRowToNote(boolean isOfAnEarlierRelease) throws IOException {
+        insert("only in a file", 100);
+        for (Path file : dataFiles()) {
+            Files.delete(file);
+        }
+        Exported.afterSalvage(shipments, dir);
+        discard();
+        if (isOfAnEarlierRelease) {
+            removeTheDiscardsNotes();
+        }
+        new Ingester(shipments.context("ingest"), LOG).write(List.of(Map.of("id", 7L), Map.of("id", 7L)));
+        moveAndLoseAll(LOG);
+
+        assertThat(idsIn(Exported.afterSalvage(shipments, dir), "missing")).containsExactly(7L, 7L);
+    }
+
+    private void removeTheDiscardsNotes() {
+        for (Source each : shipments.table().sources()) {
+            Board board = shipments.stores().open(shipments.table(), each).noticeBoard();
+            board.remove(board.read().keySet().stream()
+                    .filter(name -> name.startsWith("places-discarded-"))
+                    .toList());
+        }
     }
 
     private void attachLaterLog(String directory) {

@@ -30,6 +30,7 @@ import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.keyed.Rekeying;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.purge.Purge;
+import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.NoticedChanges;
 import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
@@ -158,6 +159,12 @@ class ForgottenWritesIT {
         assertThat(failuresOfCollector(edited)).singleElement().asString().contains("gone back");
         assertThatThrownBy(() -> delete(edited, 2)).hasMessageContaining("gone back");
         assertThatThrownBy(() -> Sweep.run(edited.context("operator"))).hasMessageContaining("gone back");
+    }
+
+    @Test
+    void aReaderCanTellThatRowsAreForgotten() {
+        assertThat(ConfirmedRows.signOfGoingBack(written.context("verify"), written.table()))
+                .hasValueSatisfying(sign -> assertThat(sign).contains("gone back"));
     }
 
     @Test

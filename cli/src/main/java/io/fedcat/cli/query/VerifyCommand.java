@@ -19,6 +19,8 @@ import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.ConfirmedRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +84,12 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
             boolean passed = noDeletions
                     ? found.affected().keySet().stream().allMatch(Finding.Kind.UNCERTAIN::equals)
                     : !found.hasFaults();
+            if (passed && version == null) {
+                ConfirmedRows.signOfGoingBack(WorkerContext.of(catalog(), stores, table, user()), read)
+                        .ifPresent(sign -> {
+                            throw ExitCode.FAILED.failure(sign);
+                        });
+            }
             Report report =
                     new Report(table, held.cut().version(), passed, found.rows(), found.affected(), found.findings());
             print(report, text(report));

@@ -152,12 +152,6 @@ final class Comparison {
                         .isPresent();
     }
 
-    /** See {@link DiscardedRows#areUnknown}. Ask it once the rows are being passed on. */
-    boolean mayHaveBeenDiscarded(RowCopy copy) {
-        DiscardedRows rows = discardedRows.get(copy.tableId());
-        return rows != null && rows.areUnknown();
-    }
-
     ExportColumns columns() {
         return columns;
     }

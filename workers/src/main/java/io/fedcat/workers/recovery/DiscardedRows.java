@@ -1,23 +1,18 @@
 package io.fedcat.workers.recovery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Sha256;
-import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.dead.IssuedOrigins;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.row.Origin;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -44,12 +39,8 @@ final class DiscardedRows {
      */
     record Note(long history, Map<String, String> logs, String origins) {}
 
-    /** Follows the prefix in the name of a blank note which says that a discard has left no notes, as those below format level 16 did. */
-    private static final String UNNOTED = "unnoted-";
-
     private final List<Board> boards;
     private final String prefix;
-    private final boolean areUnknown;
     private final long restoredAt;
     private final IssuedOrigins issued;
     private final Histories histories;
@@ -77,44 +68,16 @@ final class DiscardedRows {
                 earlier.put(note, DeadSet.decode(Base64.getDecoder().decode(note.origins())));
             }
         }
-        this.areUnknown = earlier.isEmpty()
-                && boards.stream()
-                        .flatMap(board -> board.read().keySet().stream())
-                        .anyMatch(name -> name.startsWith(prefix + UNNOTED));
     }
 
-    private static String prefixOf(Table table) {
+    static String prefixOf(Table table) {
         return Board.PLACES_PREFIX + "discarded-" + table.catalogId() + "-" + table.id() + "-";
     }
 
-    private static Stream<Source> withBoards(Table table) {
+    static Stream<Source> withBoards(Table table) {
         return table.sources().stream()
                 .filter(source ->
                         source.kind() == SourceKind.LOG ? !source.isUnwritten() : !source.showsAttachedTable());
-    }
-
-    /** For a table that was salvaged before. It must come before the next salvage, which hides whether that one was discarded. */
-    static void noteIfUnknown(Stores stores, Table table) {
-        List<Board> boards = new ArrayList<>();
-        for (Source source : withBoards(table).toList()) {
-            try {
-                Store store = stores.open(table, source);
-                if (store.isSalvaged()
-                        || store.noticeBoard().read().keySet().stream()
-                                .anyMatch(name -> name.startsWith(prefixOf(table)))) {
-                    return;
-                }
-                boards.add(store.noticeBoard());
-            } catch (StoreException whyItIsSalvaged) {
-                // The other stores have the same notes.
-            }
-        }
-        boards.forEach(board -> board.post(prefixOf(table) + UNNOTED + UUID.randomUUID(), "{}".getBytes(UTF_8)));
-    }
-
-    /** Whether a discard has given up rows without saying which. Only their values can then show that they were ingested again. */
-    boolean areUnknown() {
-        return areUnknown;
     }
 
     /** Whether an earlier discard has given up this copy's row. */

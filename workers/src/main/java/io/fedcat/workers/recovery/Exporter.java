@@ -54,7 +54,8 @@ final class Exporter {
                 .toList();
     }
 
-    Export write(Path directory) throws IOException {
+    /** @param mayHaveBeenDiscarded see {@link UnnotedDiscard} */
+    Export write(Path directory, boolean mayHaveBeenDiscarded) throws IOException {
         if (!Disk.list(directory).isEmpty()) {
             throw new RecoveryRefusedException(
                     "expected %s to be new or empty, so that two exports are not mixed; found files in it"
@@ -83,7 +84,7 @@ final class Exporter {
                 boolean isKnownByItsValues = keys.isEmpty()
                         && copy.kind() == RowCopy.Kind.KEPT
                         && sources.contains(copy.origin().source())
-                        && comparison.mayHaveBeenDiscarded(copy);
+                        && mayHaveBeenDiscarded;
                 if (verdict != Verdict.MISSING && !mayBeReplaced) {
                     (verdict == Verdict.DELETED ? deleted : other).add(copy);
                     if (isKnownByItsValues && comparison.hasDied(copy) != Histories.Answer.NO) {

@@ -1,6 +1,5 @@
 package io.fedcat.workers.recovery;
 
-import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.workers.WorkerContext;
@@ -106,11 +105,10 @@ public final class Salvage {
      * @param keepLastWrite what becomes of the {@link #lastWritesInDoubt}
      */
     public Map<String, Long> run(boolean keepLastWrite) {
-        if (isNeeded()
-                && losses.table().schema().columns().stream().noneMatch(Column::key)
-                && whole.wasSalvagedBefore(losses.table())) {
-            DiscardedRows.noteIfUnknown(context.stores(), losses.table());
+        if (isNeeded() && whole.wasSalvagedBefore(losses.table())) {
+            unnotedDiscard().noteIfAny();
         }
+        long lostRows = unnotedDiscard().rowsLostSince().isPresent() ? losses.rows(context.stores()) : 0;
         if (replacesDeadFiles) {
             whole.replaceDeadFiles(losses);
         }
@@ -124,9 +122,14 @@ public final class Salvage {
                     .forEach(lane ->
                             givenUp.merge(store.source(), store.salvager().salvage(lane, keepLastWrite), Long::sum));
         }
+        unnotedDiscard().noteLoss(givenUp.values().stream().reduce(lostRows, Long::sum));
         if (!replacesDeadFiles) {
             losses.requireDeadFiles();
         }
         return givenUp;
+    }
+
+    private UnnotedDiscard unnotedDiscard() {
+        return new UnnotedDiscard(context.stores(), losses.table());
     }
 }

@@ -7,10 +7,12 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +92,25 @@ public final class TableRecovery {
                         "expected ids from before a restore, after which %s was created with a row or file store; found %s"
                                 .formatted(context.table(), lostIds));
             }
-            return new Exporter(data, new Comparison(data)).write(directory);
+            return new Exporter(data, new Comparison(data)).write(directory, hasMoreThanWasLost(data));
         } catch (MissingDataException e) {
             throw unreadable("exported", String.valueOf(e.getMessage()));
         }
+    }
+
+    private boolean hasMoreThanWasLost(KeptData data) throws IOException {
+        OptionalLong lost = data.table()
+                .map(table -> new UnnotedDiscard(data.stores(), table).rowsLostSince())
+                .orElse(OptionalLong.empty());
+        if (lost.isEmpty() || new Exporter(data, new Comparison(data)).count() <= lost.getAsLong()) {
+            return false;
+        }
+        context.report(
+                Step.WITHHELD,
+                "",
+                0,
+                "an earlier release's discard has not noted which rows it gave up. So a lost row that equals another is in 'other', though it may be missing");
+        return true;
     }
 
     /** The sources at whose locations a table of this name has left rows before a restore lost it. It changes nothing. */
@@ -134,7 +151,10 @@ public final class TableRecovery {
                 data.table().ifPresent(this::requireReadable);
                 Comparison comparison = new Comparison(data);
                 requireAgreed(data, comparison, agreed);
-                data.discard(kept, comparison::noteAsDiscarded);
+                data.discard(kept, () -> {
+                    comparison.noteAsDiscarded();
+                    data.table().ifPresent(table -> new UnnotedDiscard(data.stores(), table).ruleOut());
+                });
             }
             return new Kept(kept, data.awaitsHorizon());
         }

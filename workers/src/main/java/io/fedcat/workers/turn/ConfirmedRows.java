@@ -2,6 +2,7 @@ package io.fedcat.workers.turn;
 
 import io.fedcat.client.Blocking;
 import io.fedcat.model.Limits;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
@@ -45,6 +46,16 @@ public final class ConfirmedRows {
         long version = new TableClient(context).version();
         ownFileStores(table).forEach(source -> requireShown(context, table, source, version));
         table.sources().forEach(source -> requireRevisionsShown(context, table, source));
+    }
+
+    /** Says, for people, what shows that the catalog has gone back, as far as the caller may read it. */
+    public static Optional<String> signOfGoingBack(WorkerContext context, Table table) {
+        try {
+            requireShown(context, table);
+            return Optional.empty();
+        } catch (StoreException | CatalogException e) {
+            return Optional.ofNullable(e.getMessage()).filter(message -> message.contains(WAY_OUT));
+        }
     }
 
     /**
