@@ -221,11 +221,6 @@ public final class TableCommand extends CatalogCommand {
             throws IOException {
         SourceSpec read = file.read(SourceSpec.class);
         SourceSpec given = stores.asBeforeARestore(catalog(), name, read);
-        if (!given.equals(read)) {
-            note(
-                    "a restore has lost this source, which gets its former location. For its rows: fedcat backup export %s DIR"
-                            .formatted(name));
-        }
         if (stores.isUsedLog(given, this::clusterId)) {
             throw usedLog(given);
         }
@@ -249,6 +244,11 @@ public final class TableCommand extends CatalogCommand {
                     .withNewFrom(keepsMarks ? firstNew : Map.of());
         });
         report(saved(outcome), "Attached " + source.name());
+        if (!given.equals(read)) {
+            note(
+                    "a restore has lost this source, which gets its former location. For its rows: fedcat backup export %s DIR"
+                            .formatted(name));
+        }
         if (truncated != null && !keepsMarks) {
             note(
                     "warning: below format level 14, in the lanes that begin anew, a record shows what it holds under each key, even if it is older than the column");
