@@ -5,7 +5,6 @@ Breaks P102. Cause: a table that is made plain there notes no deletes, and keyin
 In the control, the log is not trimmed.
 """
 
-from confluent_kafka import TopicPartition
 from rig import CONTROL, main
 
 
@@ -20,8 +19,7 @@ def case(rig):
     table.publish()
     table.move()
     if not CONTROL:
-        for done in kafka.admin.delete_records([TopicPartition("stock", 0, 3)]).values():
-            done.result(60)
+        kafka.trim("stock", 3)
     rig.run("table", "upsert", table.name, "--drop-duplicates")
     return "the rows", [(1, 5)], table.rows("id, amount")
 

@@ -1,6 +1,6 @@
 # A discard while a log is detached is forgotten once it returns
 
-Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/97.
+Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/97, leads/45.
 
 **Found by** an independent test of a200207c, at e5eb667c.
 
@@ -11,3 +11,5 @@ Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/97.
 **Fix.** The note also names the identities of the logs that the table has had. One that e5eb667c wrote while a log was detached still lacks it.
 
 **Test.** `DiscardedRowsIT.aDiscardWhileTheLogIsDetachedCountsOnceItIsBack`.
+
+**Open** as `leads/45`: the note that e5eb667c wrote. No fix has been tried.

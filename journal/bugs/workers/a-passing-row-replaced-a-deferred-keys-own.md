@@ -1,6 +1,6 @@
 # A passing row replaced a deferred key's own
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/41.
+Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/41, keyed/46.
 
 Found by reading [the decision](../../decisions/a-delete-names-its-row.md), which admitted it.
 
@@ -21,3 +21,5 @@ The tests are `DeferredKeysIT`'s two. A folder of a table in the order of `sourc
 
 A purge promises that no store holds a row that was dead when it began. If it falls between the two steps, the row is dead, and no later record has its values. So nothing can give it back.
 The key then keeps the passing row, and a bad record says so. The same holds for a rewrite by an earlier release.
+
+**Open** as `keyed/46`. [A review](../../runs/a-review-of-tests-and-limits-since-e5eb667c.md) found that this is no proof: the promise binds only a purge that succeeds, so one could wait for a held row. That has not been tried. The row is lost even by a purge that is not complete.

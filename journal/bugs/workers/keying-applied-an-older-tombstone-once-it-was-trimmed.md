@@ -1,6 +1,6 @@
 # Keying applied an older tombstone once it was trimmed
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/73.
+Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/73, keyed/47.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -18,3 +18,5 @@ A noted delete of a key without rows also left no grave. Now it does.
 **Test.** `ChangeStreamsLongIT.aTrimmedTombstoneKeepsItsOrderForWhenItsTableIsKeyedAgain`. Both directions between this release and e5eb667c were run by hand.
 
 **Cost.** While such a table is plain, a range with tombstones is read once more for each such column.
+
+**Open** as `keyed/47`: the tombstone that an earlier release noted. No fix has been tried.

@@ -15,6 +15,8 @@ import sys
 import tempfile
 import time
 import traceback
+import urllib.request
+import uuid
 
 import jars
 
@@ -38,6 +40,18 @@ def envelope(op, lsn, key, status):
     """A record as Debezium sends it under a full replica identity. Each ten positions are one transaction."""
     source = {"lsn": lsn, "sequence": json.dumps([str(lsn // 10 * 10), str(lsn)])}
     return str(key), {"op": op, "before" if op == "d" else "after": {"id": key, "status": status}, "source": source}
+
+
+def call(path, body=None, headers={}):
+    request = urllib.request.Request(os.environ["FEDCAT_URL"] + path, body and json.dumps(body).encode(), {"Fedcat-Level": "16", **headers})
+    return json.load(urllib.request.urlopen(request))
+
+
+def alter(table, edit):
+    schema = call(f"/v1/tables/{table.name}/cut")["schema"]["id"]
+    change = {"type": "alter", "table": table.name, "schema_id": schema, "edits": [edit]}
+    headers = {"Idempotency-Key": f"{call('/v1/clock')['clock_ms']}-{uuid.uuid4().hex}", "Content-Type": "application/json"}
+    call("/v1/commits", {"author": "test", "changes": [change]}, headers)
 
 
 class Rig:
@@ -193,6 +207,13 @@ class Kafka:
             )
         if producer.flush(60) or errors:
             raise RuntimeError(f"Kafka did not take the records: {errors}")
+
+    def trim(self, topic, end):
+        """Deletes the records of partition 0 below that offset, as its retention would."""
+        from confluent_kafka import TopicPartition
+
+        for done in self.admin.delete_records([TopicPartition(topic, 0, end)]).values():
+            done.result(60)
 
     def read(self, topic):
         """All records of partition 0."""
