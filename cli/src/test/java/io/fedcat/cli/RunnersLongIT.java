@@ -111,6 +111,24 @@ class RunnersLongIT {
     }
 
     @Test
+    void aRunnerReadsALongListThatAnIngestTakes() throws IOException {
+        run("table create -f", Files.writeString(dir.resolve("lists.yaml"), """
+                table: port.lists
+                columns: [{name: samples, type: list<int>}]
+                sources: [{name: log, kind: log, lanes: 1, location: lists}]
+                """), "--store-dir", dir)
+                .text();
+        String row = "{\"samples\": [1" + ",1".repeat(3_000_000) + "]}";
+        run("ingest port.lists", Files.writeString(dir.resolve("list.jsonl"), row))
+                .text();
+
+        try (SqlServerProcess server = new SqlServerProcess(cluster, "--locations " + dir)) {
+            assertThat(query(server, newKeyOf("lists"), "SELECT len(samples) FROM port.lists"))
+                    .contains("3000001");
+        }
+    }
+
+    @Test
     void aPurgedRowLeavesTheLocalCopies() throws IOException {
         run("table create -f", Files.writeString(dir.resolve("table.yaml"), """
                 table: port.notes

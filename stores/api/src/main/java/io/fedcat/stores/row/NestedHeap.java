@@ -1,13 +1,21 @@
 package io.fedcat.stores.row;
 
 /** What the objects of one nested value take. A struct of three characters takes a hundred times that, so its length says too little. */
-final class NestedHeap {
+public final class NestedHeap {
+    /** True in a process that no two tenants share and that is replaced when it ends. It refuses only what surely cannot fit. */
+    public static final String EXPENDABLE_PROPERTY = "fedcat.expendable";
+
     private static final int PER_ELEMENT = 64;
     private static final int PER_ENTRY = 72;
     private static final int PER_MAP = 136;
 
     /** A value is held as it was parsed, as it was fitted, and as an engine takes it. */
-    private long left = Runtime.getRuntime().maxMemory() / 3;
+    private static final long ROOM =
+            Runtime.getRuntime().maxMemory() / (Boolean.getBoolean(EXPENDABLE_PROPERTY) ? 1 : 3);
+
+    private long left = ROOM;
+
+    NestedHeap() {}
 
     void addElement() {
         take(PER_ELEMENT);

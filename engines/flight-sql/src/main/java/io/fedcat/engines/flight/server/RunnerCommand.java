@@ -7,6 +7,7 @@ import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.flight.runner.Environment;
 import io.fedcat.engines.flight.runner.RunnerMain;
+import io.fedcat.stores.row.NestedHeap;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
@@ -100,6 +101,7 @@ record RunnerCommand(
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xms64m",
                 "-Xmx%sm".formatted(Math.max(MIN_HEAP_MIB, limits.perQuery().memoryMib() / 2)),
+                "-D%s=true".formatted(NestedHeap.EXPENDABLE_PROPERTY),
                 // DuckDB's driver gives a nested timestamp only as local time.
                 "-Duser.timezone=UTC",
                 // A pause holds up all of the runner's queries, so the heap is collected and trimmed beside them.
