@@ -217,6 +217,7 @@
 | Entry | Date | Status | Ids |
 |---|---|---|---|
 | [A review of tests and limits since 59b5f621](runs/a-review-of-tests-and-limits-since-59b5f621.md) | 2027-01-09 | past |  |
+| [A review of tests and limits since e5eb667c](runs/a-review-of-tests-and-limits-since-e5eb667c.md) | 2027-01-09 | past |  |
 | [A test of the operator's tools at 30b91500](runs/a-test-of-the-operators-tools-at-30b91500.md) | 2027-01-09 | done |  |
 | [Faults and attached fields at 1eca678b](runs/faults-and-attached-fields-at-1eca678b.md) | 2027-01-09 | done |  |
 | [Fixes that waited for their checks](runs/fixes-that-wait-for-their-checks.md) | 2027-01-09 | past |  |
@@ -499,6 +500,7 @@
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
 | [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
 | [A runner lacked the variable of a password](bugs/queries/a-runner-lacked-the-variable-of-a-password.md) | 2027-01-09 | fixed |  |
+| [A runner refuses a list that it read before](bugs/queries/a-runner-refuses-a-list-that-it-read-before.md) | 2027-01-09 | fixed | statements/90 |
 | [A runner that froze as it started failed every query](bugs/queries/a-runner-that-froze-as-it-started-failed-every-query.md) | 2027-01-09 | fixed | statements/55 |
 | [A second change of schema gets the first one's copies](bugs/queries/a-second-change-of-schema-got-the-first-ones-copies.md) | 2027-01-09 | fixed | engines/56 |
 | [A signed patch was masked by the wrong rows](bugs/queries/a-signed-patch-was-masked-by-the-wrong-rows.md) | 2027-01-09 | fixed |  |
@@ -664,7 +666,7 @@
 | [A discard left a lost table's files at a former location](bugs/recovery/a-discard-left-a-lost-tables-files-at-a-former-location.md) | 2027-01-09 | fixed | operator/06 |
 | [A discard overlooked a store that was attached again](bugs/recovery/discard-overlooks-a-store-that-is-attached-again.md) | 2027-01-09 | fixed | recovery/68 |
 | [A discard refused the export's number](bugs/recovery/a-discard-refused-the-exports-number.md) | 2027-01-09 | fixed |  |
-| [A discard while a log is detached is forgotten once it returns](bugs/recovery/a-discard-while-a-log-is-detached-is-forgotten.md) | 2027-01-09 | fixed | leads/97 |
+| [A discard while a log is detached is forgotten once it returns](bugs/recovery/a-discard-while-a-log-is-detached-is-forgotten.md) | 2027-01-09 | open | leads/97, leads/45 |
 | [A discarded copy hid a later loss](bugs/recovery/a-discarded-copy-hid-a-later-loss.md) | 2027-01-09 | fixed |  |
 | [A drop freed the bad records that a restore had kept](bugs/recovery/a-drop-freed-bad-records-that-a-restore-kept.md) | 2027-01-09 | fixed | leads/12 |
 | [A drop in quarantine hides the later rows](bugs/recovery/a-drop-in-quarantine-hides-the-later-rows.md) | 2027-01-09 | fixed | leads/68 |
@@ -678,7 +680,8 @@
 | [A later table's bad record was listed twice](bugs/recovery/a-later-tables-bad-record-was-listed-twice.md) | 2027-01-09 | fixed |  |
 | [A log was kept anew after its discard](bugs/recovery/a-log-was-kept-anew-after-its-discard.md) | 2027-01-09 | fixed | operator/05 |
 | [A lost column's values went to a column that is named like its field](bugs/recovery/a-lost-field-filled-a-column-of-its-name.md) | 2027-01-09 | fixed |  |
-| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | fixed | leads/40 |
+| [A lost copy of a dead file is not written again](bugs/recovery/a-lost-twin-is-not-written-again.md) | 2027-01-09 | open | leads/40, leads/46 |
+| [A lost load hides an earlier release's discard](bugs/recovery/a-lost-load-hides-an-earlier-releases-discard.md) | 2027-01-09 | open | recovery/59 |
 | [A lost table's attached store is in no export](bugs/recovery/a-lost-tables-attached-store-is-in-no-export.md) | 2027-01-09 | fixed | recovery/88 |
 | [A lost table's deaths were in no export, and its rows in none after a second restore](bugs/recovery/a-lost-tables-rows-and-deaths-were-missed.md) | 2027-01-09 | fixed | recovery/41, recovery/43 |
 | [A purge does not name a salvaged row's record](bugs/recovery/a-purge-does-not-name-a-salvaged-rows-record.md) | 2027-01-09 | fixed | outside/97 |
@@ -708,6 +711,7 @@
 | [A salvage that had to set a record aside failed on the snapshot that it was giving up](bugs/recovery/a-salvage-could-not-set-records-aside.md) | 2027-01-09 | fixed | simulation/20 |
 | [A second change of schema makes sound copies seem altered](bugs/recovery/a-second-change-of-schema-makes-sound-copies-seem-altered.md) | 2027-01-09 | fixed | recovery/70 |
 | [A second restore exports discarded rows again](bugs/recovery/a-second-restore-exports-discarded-rows-again.md) | 2027-01-09 | fixed | recovery/96 |
+| [A second salvage calls equal rows `other`](bugs/recovery/a-second-salvage-calls-equal-rows-other.md) | 2027-01-09 | fixed | recovery/86 |
 | [A second salvage exported discarded rows again](bugs/recovery/a-second-salvage-exported-discarded-rows.md) | 2027-01-09 | fixed | recovery/36 |
 | [A store's unmounted former location counted as empty](bugs/recovery/an-unmounted-former-location-counted-as-empty.md) | 2027-01-09 | fixed | recovery/08, recovery/09 |
 | [A table that a restore lost held its log for ever](bugs/recovery/a-table-that-a-restore-lost-holds-its-log-for-ever.md) | 2027-01-09 | fixed | leads/64 |
@@ -728,7 +732,7 @@
 | [An old backup lacked both copies of a dead file](bugs/recovery/an-old-backup-lacked-both-copies-of-a-dead-file.md) | 2027-01-09 | fixed |  |
 | [Backups go into an empty mount point](bugs/recovery/backups-go-into-an-empty-mount-point.md) | 2027-01-09 | fixed | leads/63 |
 | [Export revives a later table's dropped column](bugs/recovery/export-revives-a-later-tables-dropped-column.md) | 2027-01-09 | fixed | recovery/42 |
-| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | fixed | recovery/25, recovery/33, recovery/34, operator/33 |
+| [Holds that were put back forgot another catalog's table](bugs/recovery/holds-that-were-put-back-forgot-a-table.md) | 2027-01-09 | open | recovery/25, recovery/33, recovery/34, operator/33, recovery/57 |
 | [Lost bad records passed every check, and a relocation left them behind](bugs/recovery/lost-bad-records-passed-every-check.md) | 2027-01-09 | fixed | recovery/16, recovery/20, K4 |
 | [Lost graves made a salvage double keys](bugs/recovery/lost-graves-made-a-salvage-double-keys.md) | 2027-01-09 | fixed | keyed/23 |
 | [No command shows a later bad record](bugs/recovery/no-command-shows-a-later-bad-record.md) | 2027-01-09 | fixed | recovery/89 |
@@ -756,6 +760,7 @@
 | [`backup check` stopped reading a lane at a record that did not fit](bugs/recovery/the-check-stopped-at-a-bad-record.md) | 2027-01-09 | fixed | recovery/27 |
 | [`fedcat up --restore` moved rows before their columns could be added again](bugs/recovery/up-moved-restored-rows-too-early.md) | 2027-01-09 | fixed | newcomer/05 |
 | [`fedcat up` on running nodes took no backups](bugs/recovery/up-took-no-backups-on-running-nodes.md) | 2027-01-09 | fixed | newcomer/01 |
+| [`verify` passes a catalog that went back](bugs/recovery/verify-passes-a-catalog-that-went-back.md) | 2027-01-09 | fixed | recovery/87 |
 
 ## Bugs: security
 
@@ -1026,7 +1031,7 @@
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
 | [A mended record replaced a newer one of another lane](bugs/workers/a-mended-record-replaced-a-newer-one.md) | 2027-01-09 | fixed |  |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
-| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | fixed | keyed/41 |
+| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | open | keyed/41, keyed/46 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
 | [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
@@ -1039,7 +1044,7 @@
 | [A renamed file from an archive is doubled](bugs/workers/a-renamed-file-from-an-archive-is-doubled.md) | 2027-01-09 | fixed | inputs/60 |
 | [A reordered ingest doubled its rows](bugs/workers/a-reordered-ingest-doubled-its-rows.md) | 2027-01-09 | fixed | inputs/75, inputs/45, K18 |
 | [A repeated row outlived its second delete](bugs/workers/a-repeated-row-outlived-its-second-delete.md) | 2027-01-09 | fixed | keyed/30 |
-| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | fixed | keyed/70 |
+| [A replay filled a column that was added again](bugs/workers/a-replay-filled-a-column-that-was-added-again.md) | 2027-01-09 | open | keyed/70, keyed/45 |
 | [A replay undid a delete from before the upgrade](bugs/workers/a-replay-undid-a-delete-from-before-the-upgrade.md) | 2027-01-09 | fixed | keyed/38 |
 | [A replay undid an update that lowered the order](bugs/workers/a-replay-undid-an-update-that-lowered-the-order.md) | 2027-01-09 | fixed | keyed/15 |
 | [A replay while a table was plain revived rows](bugs/workers/a-replay-into-a-plain-table-revived-rows.md) | 2027-01-09 | fixed | catalog/02, keyed/43 |
@@ -1066,7 +1071,7 @@
 | [A table from before the upgrade could not be keyed again](bugs/workers/a-table-from-before-the-upgrade-could-not-be-keyed-again.md) | 2027-01-09 | fixed | core/31 |
 | [A table that was keyed for Debezium later read nulls](bugs/workers/a-table-keyed-for-debezium-later-read-nulls.md) | 2027-01-09 | fixed | keyed/50 |
 | [A truncation hid a new database's rows](bugs/workers/a-truncation-hid-a-new-databases-rows.md) | 2027-01-09 | fixed | keyed/35 |
-| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | fixed | keyed/71 |
+| [A truncation left a completed row of its own order](bugs/workers/a-truncation-left-a-completed-row-of-its-order.md) | 2027-01-09 | open | keyed/71, keyed/48 |
 | [A truncation left every row](bugs/workers/a-truncation-left-every-row.md) | 2027-01-09 | fixed | keyed/17, K8 |
 | [A truncation left other lanes' rows of its own order](bugs/workers/a-truncation-left-rows-of-its-own-order.md) | 2027-01-09 | fixed |  |
 | [An earlier client overlooks a failed ingest](bugs/workers/an-earlier-client-overlooks-a-failed-ingest.md) | 2027-01-09 | fixed | inputs/62 |
@@ -1091,7 +1096,7 @@
 | [Hot lanes got too little of a round](bugs/workers/hot-lanes-got-too-little-of-a-round.md) | 2027-01-09 | fixed | K36 |
 | [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
 | [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | fixed | catalog/04, keyed/44 |
-| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | fixed | keyed/73 |
+| [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | open | keyed/73, keyed/47 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
 | [Near doubles were taken for a failed ingest's rows](bugs/workers/near-doubles-were-taken-for-a-failed-ingests-rows.md) | 2027-01-09 | fixed | inputs/65 |
