@@ -1,6 +1,6 @@
 # Schema changes starve a keyed publisher
 
-Date: 2027-01-09. Area: workers. Status: fixed. Ids: suspects/62.
+Date: 2027-01-09. Area: workers. Status: open. Ids: suspects/62, keyed/49.
 
 Found by an independent check of the promises, whose keyed table published nothing for over six minutes, five of them without any fault.
 
@@ -17,3 +17,5 @@ its first round is dropped too, and so on.
 **Test.** `KeyHistoriesIT.aRoundThatAChangeOfSchemaOvertakesIsRepeatedInTheSameTurn`.
 
 **Cost.** None. A round is still decoded under one schema, so it needs a pause between two changes that is as long as itself.
+
+**Open** as `keyed/49`: without such a pause the table publishes nothing. It goes on once the changes end. No fix has been tried.

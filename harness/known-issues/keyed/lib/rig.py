@@ -58,11 +58,11 @@ class Rig:
     def __init__(self):
         self.dir, self.children, self.broker = tempfile.mkdtemp(prefix="fedcat-keyed-"), [], None
 
-    def start(self):
+    def start(self, heap):
         os.environ["FEDCAT_URL"] = f"http://127.0.0.1:{PORT}"
         for name in ("FEDCAT_SQL_URL", "FEDCAT_STORES_FILE"):
             os.environ.pop(name, None)
-        self.run("cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", "256m")
+        self.run("cluster", "up", "--dir", self.dir + "/cluster", "--nodes", "1", "--base-port", str(PORT), "--heap", heap)
 
     def start_with_release(self, commit):
         """Replaces the catalog by one of an earlier release, at that release's format level."""
@@ -230,12 +230,12 @@ class Kafka:
         return records
 
 
-def main(case):
+def main(case, heap="256m"):
     """The case returns what is compared, the right value, and the value found."""
     rig, code, line = Rig(), 2, "Cannot tell: the script itself failed."
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
-        rig.start()
+        rig.start(heap)
         what, expected, got = case(rig)
         code, line = int(expected != got), f"Expected {what} {expected}; got {got}."
     except Exception:
