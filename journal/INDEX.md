@@ -1107,7 +1107,7 @@
 | [Publishers, sweeps and erasers went around the guard against a catalog that went back](bugs/workers/some-writers-went-around-the-guard.md) | 2027-01-09 | fixed | recovery/03, recovery/31, leads/10 |
 | [Remembered deletes did not name their order](bugs/workers/graves-did-not-name-their-order.md) | 2027-01-09 | fixed | keyed/10, keyed/11, K7 |
 | [Replaced cached files stayed under an old pin, and in an idle catalog](bugs/workers/replaced-cached-files-stayed-under-an-old-pin.md) | 2027-01-09 | fixed | suspects/16 |
-| [Schema changes starve a keyed publisher](bugs/workers/schema-changes-starve-a-keyed-publisher.md) | 2027-01-09 | fixed | suspects/62 |
+| [Schema changes starve a keyed publisher](bugs/workers/schema-changes-starve-a-keyed-publisher.md) | 2027-01-09 | open | suspects/62, keyed/49 |
 | [Shifting deferred keys lost rows](bugs/workers/shifting-deferred-keys-lost-rows.md) | 2027-01-09 | fixed | keyed/22 |
 | [The collector went on while a large row store lacked a row](bugs/workers/large-row-stores-were-counted-in-turns.md) | 2027-01-09 | fixed | K3 |
 | [The health counted deleted rows](bugs/workers/the-health-counted-deleted-rows.md) | 2027-01-09 | fixed | newcomer/06 |
