@@ -448,6 +448,18 @@ class DebeziumRecordsIT extends KeyedTables {
         assertThat(rows()).containsExactly("1:sent", "2:first", "3:anew");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "r"})
+    void aChangeOfKeyGivesNoTruncatedRowBack(String op) {
+        send(envelope(op, 1, 5, "truncated"));
+        send(change("c", 21, "'id':1,'status':'new'"));
+        append(1, List.of(change("t", 15, "")));
+        send();
+        send(change("d", 22, "'id':1,'status':'new'"), change("c", 22, "'id':2,'status':'new'"));
+        assertThat(rows()).containsExactly("2:new");
+        assertThat(table().edits().setAside()).isZero();
+    }
+
     @Test
     void aTruncationTakesTheCompletedRowsThatCameBeforeItInItsOwnOrder() {
         UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");

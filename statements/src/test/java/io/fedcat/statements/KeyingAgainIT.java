@@ -4,17 +4,23 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.table.Source;
+import io.fedcat.stores.row.Row;
 import io.fedcat.workers.bad.KeptBadRecords;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.edit.Editor;
+import io.fedcat.workers.edit.RowChanges;
 import io.fedcat.workers.keyed.Rekeying;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +66,53 @@ class KeyingAgainIT extends KeyedTables {
         keyAgain(ORDERED, isTrimmed);
         send(put(1, 5, "a"));
         assertThat(rows()).containsExactly("1:AFTER");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesAReplayOfThatDelete(boolean isTrimmed) {
+        create(ORDERED);
+        send(delete(2, 20), delete(3, 20));
+        sql("INSERT INTO @ VALUES (3, 10, 'own')");
+        Rekeying.turnOff(context(), false);
+        send(put(1, 10, "a"), delete(1, 20), delete(4, 20));
+        sql("INSERT INTO @ VALUES (1, 10, 'own'), (2, 10, 'own'), (4, 10, 'own')");
+        send(delete(1, 20), delete(2, 20), delete(3, 20), delete(4, 21));
+        keyAgain(ORDERED, isTrimmed);
+        assertThat(rows()).containsExactly("1:own", "2:own", "3:own");
+    }
+
+    @Test
+    void anUpdateKeepsNoReplayOfARememberedDeletesRowUnlessItChangesItsOrder() {
+        create(ORDERED);
+        send(delete(1, 20), delete(2, 20), delete(3, 20), put(3, 20, "c"));
+        Rekeying.turnOff(context(), false);
+        send(put(1, 10, "a"), put(2, 30, "b"));
+        sql("UPDATE @ SET seq = 5 WHERE id = 2");
+        sql("UPDATE @ SET status = upper(status)");
+        sql("UPDATE @ SET status = status || '!'");
+        keyAgain(ORDERED, false);
+        assertThat(rows()).containsExactly("2:B!", "3:C!");
+    }
+
+    @Test
+    void anUpdateOfSeveralRowsOfAKeyKeepsTheirRanks() {
+        create(null);
+        for (String status : List.of("placed", "shipped")) {
+            send(IntStream.range(0, 600).mapToObj(id -> put(id, 1, status)).toArray(String[]::new));
+        }
+        List<Row> newestFirst =
+                new ArrayList<>(TableScan.of(table()).rows(stores).toList());
+        newestFirst.sort(Comparator.comparingLong(row -> -row.position()));
+        RowChanges.Builder update = new RowChanges.Builder(table(), table().changedAt());
+        for (Row row : newestFirst) {
+            update.kill(row.origin());
+            update.addInPlaceOf(row.origin(), row.values());
+        }
+        RowChanges changes = update.build();
+        new Editor(context()).apply(() -> changes);
+        keyAgain(UNORDERED, false);
+        assertThat(query("SELECT status || count(*) FROM @ GROUP BY status")).containsExactly("shipped600");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.fedcat.workers.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -11,12 +13,13 @@ import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.input.ColumnValues;
-import io.fedcat.workers.keyed.PlainDeletes;
+import io.fedcat.workers.keyed.OldVersions;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param version the cut's
  * @param killed the rows that are deleted, and the old versions of those that are updated
  * @param added the new rows and versions, with all of the table's columns
- * @param replaced by the number of a new version among those, its old one. Only a table that notes its deletes needs them.
+ * @param replaced by the number of a new version among those, its old one. Only a plain table with key columns has them.
  */
-public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added, Map<Integer, Origin> replaced) {
+public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added, OldVersions replaced) {
     /** They are held in the heap, and written while corrections wait. */
     public static final int MAX_ADDED = 1_000_000;
 
@@ -54,15 +57,15 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
         private final DeadSet.Builder killed = new DeadSet.Builder();
         private final List<Batch> added = new ArrayList<>();
         private final List<Row> waiting = new ArrayList<>();
-        private final Map<Integer, Origin> replaced = new HashMap<>();
-        private final boolean notesDeletes;
+        private OldVersions replaced = new OldVersions();
+        private final boolean mayBeKeyedLater;
         private long rows;
         private long bytes;
 
         public Builder(Table read, long version) {
             this.read = read;
             this.version = version;
-            this.notesDeletes = PlainDeletes.areNoted(read);
+            this.mayBeKeyedLater = !read.keyed() && !read.schema().keyColumns().isEmpty();
             this.fitting = new ColumnValues(read.schema());
             this.types = read.schema().columns().stream().map(Column::type).toList();
         }
@@ -78,16 +81,12 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
          */
         public void add(List<? extends @Nullable Object> values) {
             Limits.atMost("rows that one statement inserts or updates", ++rows, MAX_ADDED);
-            List<@Nullable Object> row = fitting.row(values);
-            waiting.add(new Row(Origin.UNKNOWN, 0, row));
-            if (waiting.size() == PACKED_TOGETHER) {
-                pack();
-            }
+            keep(fitting.row(values));
         }
 
         /** As {@link #add}, for the new version of a row that it has killed. */
         public void addInPlaceOf(Origin old, List<? extends @Nullable Object> values) {
-            if (notesDeletes) {
+            if (mayBeKeyedLater) {
                 replaced.put((int) rows, old);
             }
             add(values);
@@ -95,7 +94,40 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
 
         public RowChanges build() {
             pack();
-            return new RowChanges(read, version, killed.build(), List.copyOf(added), Map.copyOf(replaced));
+            int[] byAge = replaced.byAge(read, added);
+            if (byAge.length > 0) {
+                reorder(byAge);
+            }
+            return new RowChanges(read, version, killed.build(), List.copyOf(added), replaced);
+        }
+
+        private void reorder(int[] numbers) {
+            NavigableMap<Integer, Batch> byFirstRow = new TreeMap<>();
+            int count = 0;
+            for (Batch batch : added) {
+                byFirstRow.put(count, batch);
+                count += batch.size();
+            }
+            OldVersions before = replaced;
+            replaced = new OldVersions();
+            added.clear();
+            bytes = 0;
+            for (int next = 0; next < numbers.length; next++) {
+                Map.Entry<Integer, Batch> from = requireNonNull(byFirstRow.floorEntry(numbers[next]));
+                Origin old = before.of(numbers[next]);
+                if (old != null) {
+                    replaced.put(next, old);
+                }
+                keep(from.getValue().row(numbers[next] - from.getKey()).values());
+            }
+            pack();
+        }
+
+        private void keep(List<@Nullable Object> row) {
+            waiting.add(new Row(Origin.UNKNOWN, 0, row));
+            if (waiting.size() == PACKED_TOGETHER) {
+                pack();
+            }
         }
 
         private void pack() {

@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,7 +75,7 @@ final class DeleteNotes {
         });
     }
 
-    static void forEach(Stores stores, Table table, BiConsumer<Key, Grave> action) {
+    private static void forEach(Stores stores, Table table, BiConsumer<Key, Grave> action) {
         for (DeadFile file : PlainDeletes.filesOf(table)) {
             GraveFiles.of(stores, table).store().readGraves(file, NotedDelete.ORDER_BY.size(), (key, grave) -> {
                 if (grave.order().isKnown()) {
@@ -134,10 +135,13 @@ final class DeleteNotes {
                 0);
     }
 
-    /** @param replaced the row that a statement has updated, or null if the key's row is new */
-    static void addWritten(Graves notes, Key key, Origin row, @Nullable Origin replaced) {
+    /**
+     * @param replaced the row that a statement has updated, or null if the key's row is new
+     * @param keepsItsOrder whether both have the same in the columns by which the table remembers its deletes
+     */
+    static void addWritten(Graves notes, Key key, Origin row, @Nullable Origin replaced, boolean keepsItsOrder) {
         Origin from = replaced == null ? new Origin("", 0, INSERTED) : replaced;
-        add(notes, writtenOf(key, row), from.lane(), from.source().hashCode(), from.position(), 0);
+        add(notes, writtenOf(key, row), from.lane(), from.source().hashCode(), from.position(), keepsItsOrder ? 1 : 0);
     }
 
     /** Those of the published records, by key. */
@@ -166,11 +170,22 @@ final class DeleteNotes {
 
     /** The row that statements have made this one of since its key's first delete, or itself. */
     Origin rootOf(Key key, Origin row) {
+        return followed(key, row, any -> true);
+    }
+
+    private Origin followed(Key key, Origin row, Predicate<Grave> counts) {
         Origin root = row;
-        for (Optional<Origin> earlier = replacedBy(key, row); earlier.isPresent(); earlier = replacedBy(key, root)) {
+        for (Optional<Origin> earlier = replacedBy(key, row, counts);
+                earlier.isPresent();
+                earlier = replacedBy(key, root, counts)) {
             root = earlier.get();
         }
         return root;
+    }
+
+    /** Likewise, as far back as they have kept its order. */
+    Origin rootOfItsOrder(Key key, Origin row) {
+        return followed(key, row, mark -> mark.order().at(2) == 1);
     }
 
     /** Whether a statement is known to have inserted it, or its root, after one of its key's deletes. */
@@ -219,9 +234,9 @@ final class DeleteNotes {
                                                         record.position(), delete.lane(), delete.position()))));
     }
 
-    private Optional<Origin> replacedBy(Key key, Origin row) {
+    private Optional<Origin> replacedBy(Key key, Origin row, Predicate<Grave> counts) {
         return written(key, row)
-                .filter(mark -> mark.order().at(1) != INSERTED)
+                .filter(mark -> mark.order().at(1) != INSERTED && counts.test(mark))
                 .flatMap(mark -> Stream.concat(
                                 Stream.of(Edits.SOURCE),
                                 table.sources().stream().map(Source::name))

@@ -8,6 +8,7 @@ import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
 import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -27,6 +28,9 @@ final class DoubledKeys {
 
     /** Likewise, any row that a change of key has displaced. */
     private static final long BY_A_CHANGE_OF_KEY = 4;
+
+    /** Its mark has the order up to which a truncation that is published later leaves a displaced row. */
+    private static final long OUTLASTS = 5;
 
     private enum Left {
         NO_ROW,
@@ -110,6 +114,9 @@ final class DoubledKeys {
                 states.mark(displacedOf(key, transaction, ALSO_THE_SOURCES), order);
             }
         }
+        states.mark(
+                displacedOf(key, transaction, OUTLASTS),
+                Collections.max(List.of(Order.of(0), row.order(), lastTruncation())));
         displaced.of(key, transaction, by.origin().lane()).add(row);
     }
 
@@ -140,7 +147,11 @@ final class DoubledKeys {
         values.want(key);
         DisplacedRows.Rows others =
                 displaced.of(key, transaction, delete.origin().lane());
-        Verdict verdict = judge(key, delete, transaction, row, others);
+        Order outlasts = orderOf(displacedOf(key, transaction, OUTLASTS));
+        // Marks keep their highest order, so this is true only if all the displaced rows are older.
+        Verdict verdict = (outlasts.isKnown() && lastTruncation().isAbove(outlasts))
+                ? new Verdict(Left.NO_ROW, false)
+                : judge(key, delete, transaction, row, others);
         boolean isRestored = verdict.left == Left.THE_EARLIER
                 && others.restore(row, delete.origin(), wasDisplaced(key, transaction));
         if (verdict.isInDoubt) {
@@ -222,6 +233,10 @@ final class DoubledKeys {
 
     private LongPredicate wasDisplaced(Key key, Order transaction) {
         return some -> orderOf(displacedOf(key, transaction, some)).isKnown();
+    }
+
+    private Order lastTruncation() {
+        return orderOf(Mark.TRUNCATED.of(Mark.TABLE));
     }
 
     private boolean hasOtherRows(Key key, Order transaction) {

@@ -31,13 +31,7 @@ final class Duplicates {
      * @param graves gains those of such deletes
      */
     static DeadSet of(Stores stores, Table table, boolean wasPlain, boolean keepsGraves, Graves graves, Doubts doubts) {
-        Comparator<Version> byAge = Precedence.OF_ROWS
-                .thenComparing(version -> table.find(version.origin().source()).isPresent())
-                .thenComparing(
-                        Version::origin,
-                        Comparator.comparing(Origin::source)
-                                .thenComparingInt(Origin::lane)
-                                .thenComparingLong(Origin::position));
+        Comparator<Version> byAge = byAge(table);
         boolean wasUnjudged = wasPlain && table.schema().recordFormat() == Upsert.Format.PLAIN;
         int orderColumns = table.schema().orderColumns().size();
         GraveMap remembered = new GraveMap(new KeyMap(orderColumns));
@@ -52,7 +46,7 @@ final class Duplicates {
         LiveRows live = LiveRows.keysOf(stores, table);
         live.forAll(live.eachKey((key, version) -> {
             Precedence.Verdict verdict = judge(remembered, notes, key, version);
-            if (verdict == Precedence.Verdict.IN_DOUBT && !notes.isADelete(key, version.origin())) {
+            if (verdict == Precedence.Verdict.IN_DOUBT && !notes.isADelete(key, notes.rootOf(key, version.origin()))) {
                 doubts.mayBeAReplay(version.origin());
             }
             if (verdict != Precedence.Verdict.WINS) {
@@ -72,7 +66,7 @@ final class Duplicates {
         if (!wasUnjudged) {
             return losers.build();
         }
-        UnappliedDeletes deletes = new UnappliedDeletes(stores, table, notes, graves, losers, doubts);
+        UnappliedDeletes deletes = new UnappliedDeletes(stores, table, notes, remembered, graves, losers, doubts);
         if (!notes.haveBegun() && !LogDeletes.areAllHeld(stores, table)) {
             doubts.mayLackDeletes();
         }
@@ -82,20 +76,31 @@ final class Duplicates {
         return losers.build().minus(spared);
     }
 
-    /** Against its key's grave. A row from before the table was made plain may rightly have that grave's order. */
+    /** The winner sorts last. */
+    static Comparator<Version> byAge(Table table) {
+        return Precedence.OF_ROWS
+                .thenComparing(version -> table.find(version.origin().source()).isPresent())
+                .thenComparing(
+                        Version::origin,
+                        Comparator.comparing(Origin::source)
+                                .thenComparingInt(Origin::lane)
+                                .thenComparingLong(Origin::position));
+    }
+
+    /**
+     * Against its key's grave. A row from before the table was made plain may rightly have that grave's order. An update that kept a row's
+     * order makes no difference.
+     */
     private static Precedence.Verdict judge(GraveMap remembered, DeleteNotes notes, Key key, Version row) {
         Grave grave = remembered.get(key);
-        if (grave == null || row.origin().source().equals(Edits.SOURCE)) {
+        Origin record = grave == null ? row.origin() : notes.rootOfItsOrder(key, row.origin());
+        if (grave == null || record.source().equals(Edits.SOURCE)) {
             return Precedence.Verdict.WINS;
         }
-        Precedence.Verdict verdict = Precedence.of(
-                new Precedence.Change(
-                        ChangeOp.PUT, row.order(), Order.NONE, row.origin().lane()),
-                null,
-                grave);
-        return verdict == Precedence.Verdict.IN_DOUBT && !notes.arrivedWhilePlain(row.origin())
-                ? Precedence.Verdict.WINS
-                : verdict;
+        Precedence.Verdict verdict =
+                Precedence.of(new Precedence.Change(ChangeOp.PUT, row.order(), Order.NONE, record.lane()), null, grave);
+        boolean needsALaterArrival = verdict == Precedence.Verdict.IN_DOUBT || !record.equals(row.origin());
+        return (needsALaterArrival && !notes.arrivedWhilePlain(record)) ? Precedence.Verdict.WINS : verdict;
     }
 
     private static void add(DeadSet.Builder losers, Version row) {

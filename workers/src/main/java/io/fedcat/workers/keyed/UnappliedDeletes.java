@@ -6,6 +6,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Grave;
+import io.fedcat.stores.key.GraveMap;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class UnappliedDeletes {
     private final Stores stores;
     private final Table table;
     private final DeleteNotes notes;
+    private final GraveMap remembered;
     private final Graves graves;
     private final DeadSet.Builder losers;
     private final Doubts doubts;
@@ -54,10 +57,17 @@ final class UnappliedDeletes {
 
     /** It adds to the graves, the losers and the doubts. */
     UnappliedDeletes(
-            Stores stores, Table table, DeleteNotes notes, Graves graves, DeadSet.Builder losers, Doubts doubts) {
+            Stores stores,
+            Table table,
+            DeleteNotes notes,
+            GraveMap remembered,
+            Graves graves,
+            DeadSet.Builder losers,
+            Doubts doubts) {
         this.stores = stores;
         this.table = table;
         this.notes = notes;
+        this.remembered = remembered;
         this.graves = graves;
         this.losers = losers;
         this.doubts = doubts;
@@ -177,10 +187,14 @@ final class UnappliedDeletes {
     private @Nullable Version survivorOf(List<Version> highestFirst, List<Delete> deletes) {
         Set<Delete> applied = new HashSet<>();
         for (Version row : highestFirst) {
-            List<Delete> later =
-                    deletes.stream().filter(delete -> takes(delete, row)).toList();
+            Predicate<Delete> counts = delete -> !isAReplay(delete, deletes, row);
+            List<Delete> later = deletes.stream()
+                    .filter(counts)
+                    .filter(delete -> takes(delete, row))
+                    .toList();
             if (later.isEmpty()
                     && applied.stream()
+                            .filter(counts)
                             .noneMatch(
                                     delete -> arrivedAfter(delete, row.origin()).orElse(true))) {
                 return row;
@@ -188,6 +202,23 @@ final class UnappliedDeletes {
             applied.addAll(later);
         }
         return null;
+    }
+
+    /** Whether a row is a statement's own, and its key had had a delete of that order or a higher one before. */
+    private boolean isAReplay(Delete delete, List<Delete> all, Version row) {
+        boolean wasInserted = notes.wasInserted(delete.key, row.origin());
+        Origin root = notes.rootOf(delete.key, row.origin());
+        if (!delete.order.isKnown()
+                || root.author() != Author.STATEMENT
+                || !(wasInserted || notes.wasThereWhenKeyed(root))) {
+            return false;
+        }
+        Grave grave = remembered.get(delete.key);
+        return (grave != null && grave.kind() != Grave.Kind.LOWERED && !delete.order.isAbove(grave.order()))
+                || (wasInserted
+                        && all.stream()
+                                .anyMatch(earlier -> !delete.order.isAbove(earlier.order)
+                                        && !arrivedAfter(earlier, root).orElse(true)));
     }
 
     private Set<Version> perhapsReplays(List<Version> rows, List<Delete> deletes) {
