@@ -46,14 +46,13 @@ public final class ServerMain {
         // Logging takes nearly as long to set up as the configuration to read, and neither needs the other.
         Thread logging = new Thread(LoggerFactory::getILoggerFactory, "fedcat-logging");
         logging.start();
-        NodeConfig config = ConfigFile.read(configFile);
+        ConfigFile file = ConfigFile.open(configFile);
+        NodeConfig config = file.atStart();
         logging.join();
         ExposureCheck.check(config);
         Runnable leave;
         try {
-            leave = config.replica()
-                    ? ReadReplica.start(config)::leave
-                    : Server.start(new ConfigFile(configFile, config))::leave;
+            leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(file)::leave;
         } catch (DamagedDataException damaged) {
             throw Halt.because(String.valueOf(damaged.getMessage()), null);
         }

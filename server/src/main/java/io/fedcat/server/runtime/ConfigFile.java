@@ -15,7 +15,13 @@ import java.util.function.Supplier;
  *
  * @param atStart what the node has read there
  */
-public record ConfigFile(Path path, NodeConfig atStart) {
+public record ConfigFile(Path path, boolean isPipe, NodeConfig atStart) {
+    public static ConfigFile open(Path path) throws IOException {
+        // Asked first, since whoever writes a named pipe may remove it as soon as it is open.
+        boolean isPipe = Files.exists(path) && !Files.isRegularFile(path);
+        return new ConfigFile(path, isPipe, read(path));
+    }
+
     public static NodeConfig read(Path file) throws IOException {
         return parse(Files.readAllBytes(file));
     }
@@ -25,19 +31,15 @@ public record ConfigFile(Path path, NodeConfig atStart) {
     }
 
     public NodeConfig readAgain() throws IOException {
-        return isPipe() ? atStart : read(path);
+        return isPipe ? atStart : read(path);
     }
 
     /** What it has held within the last second. The supplier never waits. */
     public Supplier<NodeConfig> follow() throws IOException {
-        return isPipe()
+        return isPipe
                 ? () -> atStart
                 : ReloadingValue.from(
                         List.of(path.toString()),
                         contents -> parse(contents.get(0).getBytes(UTF_8)))::get;
-    }
-
-    public boolean isPipe() {
-        return Files.exists(path) && !Files.isRegularFile(path);
     }
 }

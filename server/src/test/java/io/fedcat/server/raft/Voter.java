@@ -144,7 +144,7 @@ final class Voter {
         LeaderServices leaderServices = new LeaderServices(
                 proposer,
                 new Membership(
-                        new ConfigFile(Path.of("unread"), config),
+                        new ConfigFile(Path.of("unread"), false, config),
                         raft,
                         proposer,
                         recovery,
