@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
@@ -26,6 +28,8 @@ public record TlsMaterial(KeyManagerFactory own, X509TrustManager authority, Ins
     /** Files with which this node's peers would turn it away are not taken up. */
     public static ReloadingValue<TlsMaterial> of(NodeConfig config, SecurityConfig security) throws IOException {
         String self = SecurityConfig.nodeUri(config.cluster(), config.member().name());
+        // A node that has no peers may start with any chain and renew it, since clients of other libraries take it.
+        AtomicBoolean anyChain = new AtomicBoolean(config.peers().isEmpty());
         return ReloadingValue.from(
                 List.of(security.certificate(), security.privateKey(), security.authority()), pems -> {
                     X509Certificate[] chain = Pem.certificates(pems.get(0)).toArray(X509Certificate[]::new);
@@ -34,6 +38,12 @@ public record TlsMaterial(KeyManagerFactory own, X509TrustManager authority, Ins
                             Pem.trustIn(pems.get(2)),
                             chain[0].getNotAfter().toInstant());
                     material.requireNode(chain, self);
+                    Optional<X509Certificate> obstacle = ChainSignatures.firstRefused(chain, material.authority);
+                    if (obstacle.isEmpty()) {
+                        anyChain.set(false);
+                    } else if (!anyChain.get()) {
+                        throw ChainSignatures.refusalOf(obstacle.get());
+                    }
                     return material;
                 });
     }
