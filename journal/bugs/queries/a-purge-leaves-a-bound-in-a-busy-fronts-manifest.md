@@ -14,4 +14,4 @@ Date: 2027-01-09. Area: queries. Status: fixed. Ids: engines/95.
 
 **Test.** `PurgeIT.noManifestStaysInWhichABusyFrontShowedRowsFromBeforeTheirMove`, for cached files. Its first three forms passed without the fix, since the exporter had found a new base meanwhile. The finder's script covers PyIceberg's copies.
 
-**Cost.** A purge can delete such a manifest up to 10 s before the horizon passes its snapshot, as it can the files that snapshots share.
+**Cost.** It made [an older fault](a-purge-fails-a-retained-snapshot.md) more frequent, which is fixed too.

@@ -168,9 +168,13 @@ class PurgeIT extends OnOwnCatalog {
         DeadShare all = DeadShare.anyOf(shipments.stores().deadRows().of(shipments.table()));
         new Folder(shipments.context("folder"), FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES, false, all).drain();
         cuts.add(shipments.table());
+        long began = System.nanoTime();
         cuts.forEach(cut -> front.export(cut, OptionalLong.of(0)).join());
 
-        assertThat(purge().stuck()).isEmpty();
+        assertThat(purge(Duration.ofSeconds(24)).stuck()).isEmpty();
+        assertThat(Duration.ofNanos(System.nanoTime() - began))
+                .as("the time that later snapshots had to read them")
+                .isGreaterThan(Duration.ofSeconds(8));
         for (Path manifest : Volumes.filesIn(dir, "/cache/files/.*avro$")) {
             try (var entries = new DataFileReader<>(manifest.toFile(), new GenericDatumReader<>())) {
                 entries.forEach(entry -> assertThat(String.valueOf(entry)).doesNotContain(SECRET));
@@ -356,7 +360,11 @@ class PurgeIT extends OnOwnCatalog {
     }
 
     private Purge.Report purge() {
-        Purge purge = new Purge(shipments.context("operator").withPatience(Duration.ofSeconds(4)));
+        return purge(Duration.ofSeconds(4));
+    }
+
+    private Purge.Report purge(Duration patience) {
+        Purge purge = new Purge(shipments.context("operator").withPatience(patience));
         return await().atMost(Duration.ofSeconds(45))
                 .until(
                         purge::round,

@@ -13,12 +13,15 @@ import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -72,15 +75,25 @@ final class LeftInFiles {
         });
     }
 
-    /** It must come once nothing else is left, so that no retained cut needs what it erases. */
-    void eraseCachedBounds(Leftovers found) {
+    /**
+     * It must come once nothing else is left, so that no retained cut needs what it erases.
+     *
+     * @param grace for how long a front may go on serving a manifest with later snapshots
+     */
+    void eraseCachedBounds(Leftovers found, Duration grace) {
         inventories.forEach(
                 (tenancy, inventory) -> inventory.emptyFormerLocations(tenancy.retainedBy(found.retention())));
         inventories.values().forEach(each -> each.deleteCopiesOfDeletedFiles(inventories.values()));
         TableCache.homeOf(found.table()).ifPresent(home -> {
             CacheDirectory cache = found.stores().files(found.table(), home).cache();
-            boolean hasFront = cache.listFiles().keySet().stream().anyMatch(CachedBounds::isOfAFront);
-            CachedBounds.eraseStale(cache, hasFront ? found.oldestRetained() : 0);
+            Set<String> names = cache.listFiles().keySet();
+            long oldest = names.stream().anyMatch(CachedBounds::isOfAFront) ? found.oldestRetained() : 0;
+            if (names.stream().anyMatch(name -> CachedBounds.isOfAnEarlierSnapshot(cache, name, oldest))) {
+                new CompletableFuture<>()
+                        .completeOnTimeout(true, grace.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            }
+            CachedBounds.eraseStale(cache, oldest);
         });
     }
 

@@ -153,7 +153,7 @@ public final class Purge {
                             "beside '%s' lie the rows of a table of this name that a restore has lost. To free them: fedcat backup discard %s"
                                     .formatted(source, context.table())));
             if (found.isEmpty()) {
-                files.eraseCachedBounds(found);
+                files.eraseCachedBounds(found, context.patience().dividedBy(3));
             }
         } else {
             // A catalog that has gone back may have forgotten the table's only deletions.

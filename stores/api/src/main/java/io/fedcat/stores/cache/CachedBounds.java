@@ -27,8 +27,12 @@ public final class CachedBounds {
         directory.deleteFiles(files.stream()
                 .filter(name -> name.endsWith(".page")
                         ? !inUse.contains(name)
-                        : isOfAFront(name) && directory.versionOf(name) < oldestRetained)
+                        : isOfAnEarlierSnapshot(directory, name, oldestRetained))
                 .toList());
+    }
+
+    public static boolean isOfAnEarlierSnapshot(CacheDirectory directory, String name, long oldestRetained) {
+        return isOfAFront(name) && directory.versionOf(name) < oldestRetained;
     }
 
     public static boolean isOfAFront(String name) {
