@@ -384,6 +384,7 @@
 | [A publish across an added column was not screened](bugs/catalog/a-publish-across-an-added-column-was-not-screened.md) | 2027-01-09 | fixed | rows/02 |
 | [A rebooted voter gave up on a starved one](bugs/catalog/a-rebooted-voter-gave-up-on-a-starved-one.md) | 2027-01-09 | fixed | K32 |
 | [A renewal needed a connection beyond the quota](bugs/catalog/a-renewal-needed-a-connection-beyond-the-quota.md) | 2027-01-09 | fixed | catalog/31 |
+| [A secured node does not start if its named pipe is removed](bugs/catalog/a-removed-pipe-stops-a-secured-node.md) | 2027-01-09 | fixed | suspects/86 |
 | [A secured node reads a piped configuration twice](bugs/catalog/a-secured-node-reads-a-piped-configuration-twice.md) | 2027-01-09 | fixed | catalog/30 |
 | [A truncated lane lost its marks](bugs/catalog/a-truncated-lane-lost-its-marks.md) | 2027-01-09 | fixed | K19 |
 | [A voter that missed a replacement served nothing](bugs/catalog/a-voter-that-missed-a-replacement-served-nothing.md) | 2027-01-09 | fixed | suspects/31 |
@@ -397,6 +398,7 @@
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
 | [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | open | suspects/32 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
+| [Nodes of an Ed25519 authority refuse each other](bugs/catalog/nodes-of-an-ed25519-authority-refuse-each-other.md) | 2027-01-09 | fixed | suspects/87 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
 | [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |
 
@@ -494,6 +496,7 @@
 | [A prepared INSERT fills a new table's columns](bugs/queries/a-prepared-insert-fills-a-new-tables-columns.md) | 2027-01-09 | fixed | statements/32 |
 | [A purge deleted copies that a snapshot needed](bugs/queries/a-purge-deleted-copies-that-a-snapshot-needed.md) | 2027-01-09 | fixed | engines/63 |
 | [A purge deleted the copy of an attached file](bugs/queries/a-purge-deleted-the-copy-of-an-attached-file.md) | 2027-01-09 | fixed | catalog/05 |
+| [A purge fails a retained snapshot](bugs/queries/a-purge-fails-a-retained-snapshot.md) | 2027-01-09 | fixed | engines/91 |
 | [A purge leaves a bound in a busy front's manifest](bugs/queries/a-purge-leaves-a-bound-in-a-busy-fronts-manifest.md) | 2027-01-09 | fixed | engines/95 |
 | [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
@@ -994,6 +997,7 @@
 | [A cached file lacked live rows](bugs/workers/a-cached-file-lacked-live-rows.md) | 2027-01-09 | fixed | rows/13, rows/04, rows/03, K11 |
 | [A catalog that went back deleted a confirmed load](bugs/workers/edits-left-no-evidence-in-their-store.md) | 2027-01-09 | fixed | recovery/01, recovery/02 |
 | [A change of key across two rounds lost a long array](bugs/workers/a-change-of-key-across-two-rounds-lost-a-long-array.md) | 2027-01-09 | fixed |  |
+| [A change of key brought a truncated row back](bugs/workers/a-change-of-key-brought-a-truncated-row-back.md) | 2027-01-09 | fixed | keyed/96 |
 | [A change of key stores the placeholder](bugs/workers/a-change-of-key-stored-the-placeholder.md) | 2027-01-09 | fixed | keyed/61 |
 | [A changed large file was loaded in part](bugs/workers/a-changed-large-file-was-loaded-in-part.md) | 2027-01-09 | fixed | inputs/18 |
 | [A collected cut was reported as missing data](bugs/workers/a-collected-cut-was-reported-as-missing-data.md) | 2027-01-09 | fixed |  |
@@ -1097,6 +1101,9 @@
 | [Keying a table lost a row that followed its key's delete](bugs/workers/keying-lost-a-row-that-followed-its-delete.md) | 2027-01-09 | fixed | catalog/01 |
 | [Keying a table passed over deletes that its log had](bugs/workers/keying-passed-over-deletes.md) | 2027-01-09 | fixed | catalog/04, keyed/44 |
 | [Keying applied an older tombstone once it was trimmed](bugs/workers/keying-applied-an-older-tombstone-once-it-was-trimmed.md) | 2027-01-09 | open | keyed/73, keyed/47 |
+| [Keying kept an updated replay of a deleted key](bugs/workers/keying-kept-an-updated-replay-of-a-deleted-key.md) | 2027-01-09 | fixed | keyed/88 |
+| [Keying kept the older of two updated rows](bugs/workers/keying-kept-the-older-of-two-updated-rows.md) | 2027-01-09 | fixed | keyed/89 |
+| [Keying let a replayed delete take a later INSERT](bugs/workers/keying-let-a-replayed-delete-take-a-later-insert.md) | 2027-01-09 | fixed | keyed/87 |
 | [Loaded and completed rows won ties as a statement's do](bugs/workers/loaded-and-completed-rows-won-ties.md) | 2027-01-09 | fixed | keyed/07, keyed/08 |
 | [Long values that PostgreSQL left out were lost or guessed](bugs/workers/long-values-were-lost-or-guessed.md) | 2027-01-09 | fixed | keyed/03, keyed/04, keyed/05, keyed/20, keyed/25 |
 | [Near doubles were taken for a failed ingest's rows](bugs/workers/near-doubles-were-taken-for-a-failed-ingests-rows.md) | 2027-01-09 | fixed | inputs/65 |
