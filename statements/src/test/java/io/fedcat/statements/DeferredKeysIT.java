@@ -108,6 +108,17 @@ class DeferredKeysIT extends KeyedTables {
                                 recordOf("c", 10 + id, null, new SourceRow(count - 1 - id, "v" + id), "oldkey")));
                 if (id % 8 == 7) {
                     send();
+                    // A round without that transaction's lane, with enough marks to absorb its own.
+                    int other = 10 * COMMITTED_AFTER * replay + 1000 * id;
+                    append(
+                            1,
+                            IntStream.range(other, other + 4 * count)
+                                    .mapToObj(
+                                            lsn -> committedAfter(lsn, envelope("c", count + 1, lsn + 1, "elsewhere")))
+                                    .toList());
+                    if (id < count - 1) {
+                        send();
+                    }
                     publisher.close();
                 }
             }

@@ -73,7 +73,7 @@ final class DisplacedRows {
                 .forEach(doubling -> {
                     Key key = doubling.key;
                     Order transaction = doubling.transaction;
-                    doubling.atFirst.forEach(row -> held.release(row.stored, transaction));
+                    doubling.atFirst.forEach(row -> held.release(row.stored, transaction, doubling.lane));
                     for (int place = 0; place < doubling.rows.size(); place++) {
                         Displaced row = doubling.rows.get(place);
                         long number = HeldRows.numberOf(row.stored);

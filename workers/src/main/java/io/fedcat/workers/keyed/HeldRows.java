@@ -9,6 +9,7 @@ import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.GraveFiles;
+import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.row.ChangeRecords;
@@ -16,6 +17,7 @@ import io.fedcat.stores.row.Origin;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The dead rows that a transaction may still {@linkplain DisplacedRows give back} to their keys. Publishers mark them, so that folders
@@ -29,11 +31,16 @@ public final class HeldRows {
     private static final int RELEASED = 0;
 
     private final KeyStates states;
+    private final int lanes;
+
+    /** By its mark, what this round adds to each count of held rows. */
+    private final Map<Key, Integer> gained = new HashMap<>();
 
     /** The latest transaction of each lane in this round. */
     private final Map<Integer, Order> latest = new HashMap<>();
 
-    HeldRows(KeyStates states) {
+    HeldRows(KeyStates states, int lanes) {
+        this.lanes = lanes;
         this.states = states;
     }
 
@@ -71,13 +78,15 @@ public final class HeldRows {
     void hold(Origin row, Order transaction, int lane) {
         if (transaction.tiesWith(latest.getOrDefault(lane, Order.NONE))) {
             states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, lane + 1));
+            gained.merge(countOf(lane, transaction), 1, Integer::sum);
             if (!isHolding(lane, transaction)) {
                 states.mark(Mark.HOLDING.of(lane), transaction);
             }
         }
     }
 
-    void release(Origin row, Order transaction) {
+    void release(Origin row, Order transaction, int lane) {
+        gained.merge(countOf(lane, transaction), -1, Integer::sum);
         states.bury(Mark.HELD.of(numberOf(row)), new Grave(Grave.Kind.MARK, transaction, RELEASED));
     }
 
@@ -99,15 +108,35 @@ public final class HeldRows {
                 states.mark(Mark.HELD_FROM.of(lane), transaction);
             }
         });
-        int unfinished = latest.entrySet().stream()
+        gained.forEach((count, more) ->
+                states.bury(count, new Grave(Grave.Kind.MARK, Order.NONE, Math.max(0, numberIn(count) + more))));
+        Key mark = Mark.UNFINISHED.of(Mark.TABLE);
+        boolean wasUnfinished = numberIn(mark) == 1;
+        boolean isUnfinished = latest.entrySet().stream()
                         .anyMatch(
                                 lane -> isHolding(lane.getKey(), lane.getValue()) && hasMovedOntoARow(lane.getValue()))
-                ? 1
-                : 0;
-        Grave last = states.grave(Mark.UNFINISHED.of(Mark.TABLE));
-        if (unfinished == 1 || (last != null && last.lane() == 1)) {
-            states.bury(Mark.UNFINISHED.of(Mark.TABLE), new Grave(Grave.Kind.MARK, Order.NONE, unfinished));
+                || (wasUnfinished && IntStream.range(0, lanes).anyMatch(this::waitsWithHeldRows));
+        if (isUnfinished || wasUnfinished) {
+            states.bury(mark, new Grave(Grave.Kind.MARK, Order.NONE, isUnfinished ? 1 : 0));
         }
+    }
+
+    /** For a lane that has no record in this round. One whose rows are all released may stay idle for good. */
+    private boolean waitsWithHeldRows(int lane) {
+        Order transaction = states.markOf(Mark.HOLDING.of(lane)).orElse(Order.NONE);
+        return !latest.containsKey(lane)
+                && numberIn(countOf(lane, transaction)) > 0
+                && hasMovedOntoARow(transaction)
+                && !states.markOf(Mark.HELD_FROM.of(lane)).orElse(Order.NONE).isAbove(transaction);
+    }
+
+    private int numberIn(Key mark) {
+        Grave grave = states.grave(mark);
+        return grave == null ? 0 : grave.lane();
+    }
+
+    private static Key countOf(int lane, Order transaction) {
+        return Mark.HELD_COUNT.of(Mark.TABLE.with(lane), transaction);
     }
 
     private boolean isHolding(int lane, Order transaction) {

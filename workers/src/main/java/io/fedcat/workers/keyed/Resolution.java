@@ -99,7 +99,7 @@ public final class Resolution {
         this.values = values;
         this.truncations = new Truncations(round, states);
         this.completions = new Completions(round, states, moves);
-        this.held = new HeldRows(states);
+        this.held = new HeldRows(states, round.log().lanes().count());
         this.displaced = new DisplacedRows(round.log().name(), states, values, completions, held);
         this.doubled = new DoubledKeys(states, values, moves, displaced, held);
         this.repeats = new Repeats(round, index, states, completions);

@@ -69,7 +69,9 @@ public enum Mark {
     /** A transaction's change of key has displaced a row, under the key {@link #TABLE}. */
     MOVED_ONTO_A_ROW(33),
     /** Under the key {@link #TABLE}, and with 1 in place of a lane, such a transaction may go on. Then no mark is forgotten. */
-    UNFINISHED(34);
+    UNFINISHED(34),
+    /** Under a lane's number and a transaction, and in place of a lane, how many rows that has {@link #HELD} now. */
+    HELD_COUNT(35);
 
     public static final Key TABLE = new Key(0, 0);
 
