@@ -1,6 +1,6 @@
 # A passing row replaced a deferred key's own
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/41, keyed/46.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/41, keyed/46.
 
 Found by reading [the decision](../../decisions/a-delete-names-its-row.md), which admitted it.
 
@@ -19,7 +19,11 @@ The tests are `DeferredKeysIT`'s two. A folder of a table in the order of `sourc
 
 ## After a purge
 
-A purge promises that no store holds a row that was dead when it began. If it falls between the two steps, the row is dead, and no later record has its values. So nothing can give it back.
-The key then keeps the passing row, and a bad record says so. The same holds for a rewrite by an earlier release.
+A purge between the two steps erased the held row, and no later record has its values. The key then kept the passing row, and a bad record said so. That was `keyed/46`.
+It first stood as a limit, since a purge promises to erase every dead row. [A review](../../runs/a-review-of-tests-and-limits-since-e5eb667c.md) found that the promise binds only a purge that succeeds.
 
-**Open** as `keyed/46`. [A review](../../runs/a-review-of-tests-and-limits-since-e5eb667c.md) found that this is no proof: the promise binds only a purge that succeeds, so one could wait for a held row. That has not been tried. The row is lost even by a purge that is not complete.
+**Fix.** A purge passes over a file that has a held row, as a folder does, but goes by the file's rows and not by its bounds. Its search still finds the file, so it cannot succeed. It says why it waits, and is stuck after half a minute.
+
+**Test.** `DeferredKeysIT.aPurgeWaitsForARowThatItsTransactionMayGiveBack`. `aPurgeWaitsForNoOrdinaryTransaction` covers an idle table after an update, a delete, and a delete with an insert of the same key.
+
+**Cost.** If a partition's last transaction inserted over a row and never deleted it, a purge needs a later transaction there, or `--forget-deletes`. A rewrite or a purge by an earlier release knows no holds.

@@ -8,6 +8,7 @@ import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.workers.keyed.Rekeying;
+import io.fedcat.workers.purge.Purge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,38 @@ class DeferredKeysIT extends KeyedTables {
         moveAndFold();
         assertThat(storedRows()).isEqualTo(2);
         assertThat(rows()).containsExactly("1:new", "2:next");
+    }
+
+    @Test
+    void aPurgeWaitsForARowThatItsTransactionMayGiveBack() {
+        create(DEBEZIUM);
+        SourceRow passing = new SourceRow(2, "a");
+        send(envelope("c", 1, 1, "a"), envelope("c", 2, 2, "b"));
+        send(recordOf("d", 10, new SourceRow(1, "a"), null, "newkey"), recordOf("c", 10, null, passing, "oldkey"));
+        moveAndFold();
+        Purge purge = new Purge(context());
+        assertThat(purge.round().waiting()).anyMatch(what -> what.contains("may still give back"));
+
+        send(recordOf("d", 11, passing, null, "newkey"), recordOf("c", 11, null, new SourceRow(3, "a"), "oldkey"));
+        assertThat(rows()).containsExactly("2:b", "3:a");
+        moveAndFold();
+        assertThat(purge.round().waiting()).noneMatch(what -> what.contains("may still give back"));
+        assertThat(storedRows()).isEqualTo(2);
+    }
+
+    @Test
+    void aPurgeWaitsForNoOrdinaryTransaction() {
+        create(DEBEZIUM);
+        send(envelope("c", 1, 1, "a"), envelope("c", 2, 2, "b"), envelope("c", 3, 3, "c"));
+        send(Stream.of(envelope("u", 1, 10, "updated"), envelope("d", 2, 11, "b"), envelope("d", 3, 12, "c"))
+                .map(record -> committedAfter(5, record))
+                .toArray(String[]::new));
+        send(committedAfter(5, envelope("c", 3, 13, "again")));
+        moveAndFold();
+
+        assertThat(new Purge(context()).round().waiting()).noneMatch(what -> what.contains("may still give back"));
+        assertThat(storedRows()).isEqualTo(2);
+        assertThat(rows()).containsExactly("1:updated", "3:again");
     }
 
     /** Half of the keys are doubled at once, which takes far more marks than the transaction has deletes. */

@@ -35,7 +35,7 @@ public final class DeadShare {
         return purged != null;
     }
 
-    /** The first such files of a snapshot, up to about so many bytes. */
+    /** The first such files of a snapshot, up to about so many bytes. It passes over those with {@link HeldRows}. */
     List<DataFile> filesOf(Stores stores, Table table, Source source, Snapshot snapshot, long targetBytes) {
         DeadSet dead = purged != null ? purged : stores.deadRows().of(table);
         List<DataFile> chosen = new ArrayList<>();
@@ -54,8 +54,11 @@ public final class DeadShare {
                         && stores.deadRows().mask(table, source, file).getLongCardinality() >= enough
                         && (!isOfAPurge()
                                 || dead.hasAnyOf(stores.files(table, source).batches(file, none)))) {
-                    held = held == null ? heldIn(stores, table) : held;
-                    if (held.mostIn(file) == 0) {
+                    held = held == null ? HeldRows.of(stores, table) : held;
+                    if (held.mostIn(file) == 0
+                            || (isOfAPurge()
+                                    && !held.hasAnyOf(
+                                            stores.files(table, source).batches(file, none)))) {
                         chosen.add(file);
                         bytes += file.bytes();
                     }
@@ -63,10 +66,5 @@ public final class DeadShare {
             }
         }
         return chosen;
-    }
-
-    /** A purge erases those too. */
-    private DeadSet heldIn(Stores stores, Table table) {
-        return isOfAPurge() ? DeadSet.NONE : HeldRows.of(stores, table);
     }
 }

@@ -13,6 +13,7 @@ import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.keyed.HeldRows;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,8 @@ final class LeftInFiles {
     }
 
     private final DeadSet dead;
+    private final Stalls stalls;
+    private final Duration longestHold;
 
     /** By path, for the files that could be read. Files never change. */
     private final Map<String, Found> known = new HashMap<>();
@@ -43,8 +46,10 @@ final class LeftInFiles {
     /** By source, the token from which its snapshots have neither the rows nor their bounds. */
     private final Map<String, Long> cleanFrom = new HashMap<>();
 
-    LeftInFiles(DeadSet dead) {
+    LeftInFiles(DeadSet dead, Stalls stalls, Duration longestHold) {
         this.dead = dead;
+        this.stalls = stalls;
+        this.longestHold = longestHold;
     }
 
     /** @param isInLanes whether a retained cut may show one of the rows in a log or a row store, and so in the cache */
@@ -100,7 +105,9 @@ final class LeftInFiles {
     private void search(Leftovers found, Source source, FileStore store, FileInventory inventory, boolean isInLanes) {
 
         Set<String> holding = holding(found, store, inventory, isInLanes);
-        if (!holding.isEmpty() && isAnyListed(found, source, store, holding)) {
+        List<DataFile> listed = holding.isEmpty() ? List.of() : listed(found, source, store, holding);
+        if (!listed.isEmpty()) {
+            noteHeld(found, source, store, listed);
             cleanFrom.remove(source.name());
         } else {
             Snapshot snapshot = source.files().snapshot();
@@ -122,10 +129,30 @@ final class LeftInFiles {
         found.noteKept(source);
     }
 
-    private static boolean isAnyListed(Leftovers found, Source source, FileStore store, Set<String> paths) {
+    /** Says why files were not written again, if they have {@link HeldRows}. */
+    private void noteHeld(Leftovers found, Source source, FileStore store, List<DataFile> listed) {
+        DeadSet held = HeldRows.of(found.stores(), found.table());
+        for (DataFile file : listed) {
+            if (held.mostIn(file) > 0 && held.hasAnyOf(store.originsIn(file.path()))) {
+                String what =
+                        "'%s' keeps a row that an insert replaced, and that its transaction may still give back under a deferrable key, until its partition has a later transaction"
+                                .formatted(source.name());
+                if (stalls.hasLasted("held " + file.path(), longestHold)) {
+                    found.stuck(
+                            "%s. If none will come, give up that row and the remembered deletes: fedcat table upsert %s --forget-deletes"
+                                    .formatted(what, found.table().name()));
+                } else {
+                    found.waiting(what);
+                }
+                return;
+            }
+        }
+    }
+
+    private static List<DataFile> listed(Leftovers found, Source source, FileStore store, Set<String> paths) {
         Projection none = Projection.of(found.table(), source, List.of());
         try (Stream<DataFile> listed = store.plan(source.files(), none, none, any -> true)) {
-            return listed.anyMatch(file -> paths.contains(file.path()));
+            return listed.filter(file -> paths.contains(file.path())).toList();
         }
     }
 

@@ -79,7 +79,7 @@ public final class Purge {
         this.corrected =
                 new Corrected(catalog.rowCounts().map(RowCounts::correctedAt).orElse(0L));
         this.lanes = new LeftInLanes(context, dead, stalls);
-        this.files = new LeftInFiles(dead);
+        this.files = new LeftInFiles(dead, stalls, context.patience().dividedBy(2));
         this.collector =
                 new Collector(context.withListener(context.listener().andThen(this::noteFailure)), Duration.ZERO);
     }
