@@ -1035,7 +1035,7 @@
 | [A mended large load doubled rows](bugs/workers/a-mended-large-load-doubled-rows.md) | 2027-01-09 | fixed | inputs/19, inputs/22 |
 | [A mended record replaced a newer one of another lane](bugs/workers/a-mended-record-replaced-a-newer-one.md) | 2027-01-09 | fixed |  |
 | [A null array was doubted when it was sound, and believed when it was not](bugs/workers/null-arrays-were-doubted-wrongly.md) | 2027-01-09 | fixed | keyed/33, keyed/36 |
-| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | open | keyed/41, keyed/46 |
+| [A passing row replaced a deferred key's own](bugs/workers/a-passing-row-replaced-a-deferred-keys-own.md) | 2027-01-09 | fixed | keyed/41, keyed/46 |
 | [A paused collector erased a row store's field that a remap had brought back](bugs/workers/a-frozen-collector-erased-a-field-that-was-mapped-again.md) | 2027-01-09 | fixed | rows/05 |
 | [A pool kept deletes that were forgotten](bugs/workers/a-pool-kept-deletes-that-were-forgotten.md) | 2027-01-09 | fixed | keyed/53 |
 | [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
@@ -1090,6 +1090,7 @@
 | [An older record in another partition won](bugs/workers/added-partitions-let-an-older-record-win.md) | 2027-01-09 | fixed | keyed/02, keyed/56 |
 | [An overlap between two traces doubles rows](bugs/workers/an-overlap-between-two-traces-doubles-rows.md) | 2027-01-09 | fixed | inputs/78 |
 | [An updated row was listed as a bad record](bugs/workers/an-updated-row-was-listed-as-a-bad-record.md) | 2027-01-09 | fixed | rows/46 |
+| [Another partition's round ended a large transaction](bugs/workers/another-partitions-round-ended-a-large-transaction.md) | 2027-01-09 | fixed | keyed/97 |
 | [Bad records were published dead after their upload had failed](bugs/workers/a-failed-upload-lost-bad-records.md) | 2027-01-09 | fixed | faults/45 |
 | [CSV was misread in two ways](bugs/workers/csv-was-misread-in-two-ways.md) | 2027-01-09 | fixed | inputs/30 |
 | [Changing one option of a keyed table dropped its order](bugs/workers/changing-one-option-dropped-the-order.md) | 2027-01-09 | fixed | keyed/21 |
