@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Debezium's last change of an idle table is an insert of a key that the table has, as after a TRUNCATE that the connector skips by default.
+"""Debezium's last change of an idle table is an insert of a key that the table has, as after a TRUNCATE that the connector skips.
 Nothing shows a deferrable key. A purge then leaves the replaced row's whole file, with a row that a delete took before, and never succeeds.
 Cause: `HeldRows` holds any row that an insert replaced, until a later transaction. In the control, that change is an update."""
 
