@@ -242,6 +242,7 @@
 | [Refusals by value, for four wrong answers](runs/refusals-by-value.md) | 2027-01-09 | past |  |
 | [Seven minutes of Tidewater at e5eb667c](runs/seven-minutes-of-tidewater-at-e5eb667c.md) | 2027-01-09 | past | K38, K40 |
 | [Tidewater: a52c9bd0 against 3e28f9b0](runs/tidewater-against-3e28f9b0.md) | 2027-01-09 | past |  |
+| [What the fixes cost at aa6b2413](runs/what-the-fixes-cost-at-aa6b2413.md) | 2027-01-09 | past |  |
 | [What the fixes cost at b7f3da4d](runs/what-the-fixes-cost-at-b7f3da4d.md) | 2027-01-09 | past |  |
 | [What the fixes cost at c75de4a7](runs/what-the-fixes-cost-at-c75de4a7.md) | 2027-01-09 | past |  |
 
@@ -1041,6 +1042,7 @@
 | [A pool of many tables noticed changes late](bugs/workers/a-pool-of-many-tables-noticed-changes-late.md) | 2027-01-09 | fixed | K34, nodes/61 |
 | [A purge left erased values in the bounds of manifests, indexes and heads](bugs/workers/a-purge-left-values-in-bounds.md) | 2027-01-09 | fixed | rows/06, rows/07 |
 | [A purge never ended, or crashed in an outage](bugs/workers/a-purge-never-ended.md) | 2027-01-09 | fixed | faults/01, faults/04, rows/09, rows/16 |
+| [A purge never ends after an insert over a row](bugs/workers/a-purge-never-ends-after-an-insert-over-a-row.md) | 2027-01-09 | open | keyed/74 |
 | [A purge offered no way to erase the order of remembered deletes](bugs/workers/a-purge-did-not-name-the-order-of-graves.md) | 2027-01-09 | fixed | leads/11, leads/85 |
 | [A purge succeeded while a row store or a former location still had the row](bugs/workers/a-purge-took-unsearched-places-for-empty.md) | 2027-01-09 | fixed | rows/08, rows/17, leads/13 |
 | [A remap leaves old values to a column that is added](bugs/workers/a-remap-left-old-values-to-an-added-column.md) | 2027-01-09 | fixed | keyed/67 |
