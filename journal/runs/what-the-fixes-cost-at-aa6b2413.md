@@ -38,4 +38,4 @@ These show no cost. The checksums of grants and keys are not on this path, since
 The new code had more contention, but the first pair had about the same, and there too its statements and queries were slower. So that cost is real, and is the sum of all fixes since 30b91500.
 [Longer runs without statements](seven-minutes-of-tidewater-at-e5eb667c.md) put the pool's at 40%, a count's at 45% and a group-by's at 8%.
 
-The last run's window of 20 s held no hand-off. We did not look into why. In those longer runs, the log emptied as fast as it filled.
+Hand-offs come every 30 s, and the last run's window of 20 s held none. In those longer runs, the log emptied as fast as it filled.
