@@ -399,6 +399,7 @@
 | [Earlier clients failed on replies that they could not parse](bugs/catalog/earlier-clients-failed-on-replies-that-they-could-not-parse.md) | 2027-01-09 | fixed | core/03, core/05 |
 | [Handshakes bury a starved node's clients](bugs/catalog/handshakes-bury-a-starved-nodes-clients.md) | 2027-01-09 | open | suspects/32 |
 | [Jobs of CI took each other's ports](bugs/catalog/jobs-of-ci-took-each-others-ports.md) | 2027-01-09 | fixed | K51 |
+| [Lossy links brought two elections](bugs/catalog/lossy-links-brought-two-elections.md) | 2027-01-09 | open |  |
 | [Nodes of an Ed25519 authority refuse each other](bugs/catalog/nodes-of-an-ed25519-authority-refuse-each-other.md) | 2027-01-09 | fixed | suspects/87 |
 | [The client's tests failed on a crowded machine](bugs/catalog/the-clients-tests-failed-on-a-crowded-machine.md) | 2027-01-09 | fixed | K53 |
 | [The command up prints URLs that no client can use](bugs/catalog/up-prints-urls-that-no-client-can-use.md) | 2027-01-09 | fixed | leads/66 |

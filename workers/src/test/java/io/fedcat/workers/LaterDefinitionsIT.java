@@ -13,6 +13,7 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
@@ -202,7 +203,9 @@ class LaterDefinitionsIT extends OnOwnCatalog {
         });
         if (isFoldedLast) {
             for (Path copied : Volumes.filesIn(dir.resolve(FILES), "/data/")) {
-                Files.setLastModifiedTime(copied, FileTime.from(Instant.now()));
+                // A copy may give the oldest file the newest time.
+                long age = FileToken.of(copied.toString()).orElseThrow();
+                Files.setLastModifiedTime(copied, FileTime.from(Instant.now().plusSeconds(3600 - age)));
             }
         }
         shipments.alter(rename);

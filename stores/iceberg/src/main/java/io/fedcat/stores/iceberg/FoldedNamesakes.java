@@ -45,13 +45,17 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
 
     /** See {@link io.fedcat.stores.FileStore#lastColumnNames}. */
     Map<Integer, String> lastColumnNames() {
-        Optional<TableMetadata> folded =
-                newestOf(listed(layout.metadataDirectory(), ".metadata.json").map(FileInfo::location));
+        List<String> snapshots = listed(layout.metadataDirectory(), ".metadata.json")
+                .map(FileInfo::location)
+                .toList();
+        Optional<TableMetadata> folded = newestOf(snapshots.stream());
         long foldedAt = folded.map(TableMetadata::lastUpdatedMillis).orElse(0L);
-        // A copy of an older file may have a new time.
-        Set<String> older = folded.filter(newest -> newest.currentSnapshot() != null)
-                .map(this::filesOf)
-                .orElse(Set.of());
+        // A copy of an older file may have a new time, also of one that a compaction has replaced.
+        Set<String> older = snapshots.stream()
+                .flatMap(this::readIfAble)
+                .filter(each -> each.currentSnapshot() != null)
+                .flatMap(each -> filesOf(each).stream())
+                .collect(Collectors.toSet());
         return listed(layout.dataDirectory(), ".parquet")
                 .filter(file -> file.createdAtMillis() >= foldedAt && !older.contains(Layout.nameOf(file.location())))
                 .sorted(Comparator.comparingLong(file -> -file.createdAtMillis()))
