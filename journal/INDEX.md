@@ -281,6 +281,7 @@
 | [The core, at b23ec63d](runs/the-core-at-b23ec63d.md) | 2027-01-09 | past |  |
 | [The fixes to keyed tables, at 9c5d8267](runs/the-fixes-to-keyed-tables-at-9c5d8267.md) | 2027-01-09 | past |  |
 | [The operator's tools at b23ec63d](runs/the-operators-tools-at-b23ec63d.md) | 2027-01-09 | past |  |
+| [The promise check at 195dfff9](runs/the-promise-check-at-195dfff9.md) | 2027-01-09 | past |  |
 | [The promise check at 3ab93d18](runs/the-promise-check-at-3ab93d18.md) | 2027-01-09 | past |  |
 | [The promise check at 52fa84f1 and f0f7121c](runs/the-promise-check-at-f0f7121c.md) | 2027-01-09 | past |  |
 | [The promise check at e5eb667c](runs/the-promise-check-at-e5eb667c.md) | 2027-01-09 | past |  |
@@ -503,6 +504,7 @@
 | [A query of a store with a password needs a pin](bugs/queries/a-query-of-a-store-with-a-password-needs-a-pin.md) | 2027-01-09 | fixed | statements/62 |
 | [A query of deep lists never ended](bugs/queries/a-query-of-deep-lists-never-ended.md) | 2027-01-09 | fixed | stress/01 |
 | [A query outlived its time limit by 2 s](bugs/queries/a-query-outlived-its-time-limit.md) | 2027-01-09 | fixed | K44 |
+| [A query waits for minutes while PostgreSQL is down](bugs/queries/a-query-waits-for-minutes-while-postgres-is-down.md) | 2027-01-09 | open |  |
 | [A rename failed an UPDATE of another column](bugs/queries/a-rename-of-another-column-failed-an-update.md) | 2027-01-09 | fixed | rows/47 |
 | [A runner lacked the variable of a password](bugs/queries/a-runner-lacked-the-variable-of-a-password.md) | 2027-01-09 | fixed |  |
 | [A runner refuses a list that it read before](bugs/queries/a-runner-refuses-a-list-that-it-read-before.md) | 2027-01-09 | fixed | statements/90 |
