@@ -7,8 +7,8 @@ unset FEDCAT_URL FEDCAT_SQL_URL
 export AWS_EC2_METADATA_DISABLED=true
 present=$PWD/bin/fedcat
 samples=$PWD/harness/upgrade/samples
-release_of_level=([11]=3e28f9b0 [12]=16e4f065 [13]=30b91500 [14]=b23ec63d [15]=59b5f621 [16]=e5eb667c)
-last_level=${FROM_LEVEL:-11}
+release_of_level=([11]=3e28f9b0 [12]=16e4f065 [13]=30b91500 [14]=b23ec63d [15]=59b5f621 [16]=e5eb667c [17]=9929a886)
+last_level=${FROM_LEVEL:-17}
 last_release=${release_of_level[last_level]}
 table=shop.orders
 work=$(mktemp -d "${TMPDIR:-/tmp}/fedcat-upgrade.XXXXXX")

@@ -14,7 +14,7 @@ OTHER_CATALOG = 421
 # With these a proxy, or a node that has not looked at its catalog, refuses a request. Others, such as 408 and 500, may follow one that was passed on.
 TURNED_AWAY = (400, 401, 403, 405, 407, 411, 413, 414, 415, 422, 431)
 # The newest format level whose tables this client reads correctly.
-LEVEL = {"Fedcat-Level": "17"}
+LEVEL = {"Fedcat-Level": "18"}
 
 # How long a new client waits for all its addresses before it believes a minority of them, in seconds.
 POLL_PATIENCE = 2.0

@@ -20,12 +20,13 @@ public record FormatLevel(int number) implements Comparable<FormatLevel> {
     public static final FormatLevel LEVEL_15 = new FormatLevel(15);
     public static final FormatLevel LEVEL_16 = new FormatLevel(16);
     public static final FormatLevel LEVEL_17 = new FormatLevel(17);
+    public static final FormatLevel LEVEL_18 = new FormatLevel(18);
 
     /** The oldest at which a catalog runs. Its release names no level, so whatever names none is at this one. */
     public static final FormatLevel OLDEST = LEVEL_11;
 
     /** The newest that this release supports. New and restored catalogs start there. */
-    public static final FormatLevel NEWEST = LEVEL_17;
+    public static final FormatLevel NEWEST = LEVEL_18;
 
     /** Any number will do, since a peer or a client may support levels that this release does not know. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -3,7 +3,7 @@
 const CREDENTIAL = 'fedcat-credential';
 const TIMEOUT_MS = 5000;
 // The newest format level whose tables these pages understand.
-const FORMAT_LEVEL = '17';
+const FORMAT_LEVEL = '18';
 
 /** It lasts as long as the tab, and goes to no other origin. */
 export const credential = {
