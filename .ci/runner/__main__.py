@@ -12,6 +12,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
+import changes
 import psutil
 import results
 import weights
@@ -78,11 +79,21 @@ def reserve_usual_port() -> socket.socket:
 def main() -> int:
     parser = argparse.ArgumentParser(".ci/run", description="Runs the tests, on the cores that it may use: taskset narrows them.")
     parser.add_argument("names", nargs="*", help="jobs such as drill, MoverIT or 'stores/*LongIT'; all by default")
+    parser.add_argument("--short", action="store_true", help="leave out each *LongIT and the long scripts")
+    parser.add_argument(
+        "--changed", nargs="?", const="main", metavar="BASE", help="only what the changes since BASE can touch; BASE is main by default"
+    )
     parser.add_argument("--list", action="store_true", help="only print their names")
     parser.add_argument("--no-build", action="store_true", help="run on what the last run built")
     parser.add_argument("--record", action="store_true", help="write what the jobs took into .ci/weights.txt")
     options = parser.parse_args()
-    jobs = {job.name: job for job in select(sys.stdin.read(), options.names)}
+    in_part = bool(options.short or options.changed or options.names)
+    reach = changes.reach(changes.since(options.changed), changes.modules()) if options.changed else changes.Reach(everything=True)
+    named = select(sys.stdin.read(), options.names, in_part)
+    jobs = {job.name: job for job in named if reach.touches(job) and not (options.short and job.is_long)}
+    if not jobs:
+        print("None of the named jobs is left to run.")
+        return 0
     if options.list:
         print(*jobs, sep="\n")
         return 0
@@ -95,9 +106,9 @@ def main() -> int:
         known = weights.load()
         gib = 0.9 * psutil.virtual_memory().available / 2**30
         with reserve_usual_port():
-            done = run_all(jobs, Schedule({name: known.get(name, weights.UNKNOWN) for name in jobs}, cores, gib), began)
+            done = run_all(jobs, Schedule({name: known.get(name, weights.guess(name)) for name in jobs}, cores, gib), began)
         if options.record:
-            kept = weights.measured() if options.names else {}
+            kept = weights.measured() if in_part else {}
             weights.record(kept | {result.job.name: result.took for result in done})
     print(results.summary(done, time.monotonic() - began))
     return int(any(result.failures for result in done))

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from dataclasses import dataclass
+from enum import Enum
 from fnmatch import fnmatchcase
 from pathlib import Path
 from xml.etree import ElementTree
@@ -12,6 +13,14 @@ ROOT = Path(__file__).resolve().parents[2]
 OUTPUT = ROOT / "target/ci"
 README = "readme"
 TEST_SOURCE = re.compile(r"(?P<module>.+)/src/test/java/(?P<path>.+/(?P<name>\w+(Test|IT)))\.java")
+
+
+class When(Enum):
+    """The smallest run that has a script."""
+
+    ALWAYS = "always"
+    SHORT = "short"
+    WHOLE = "whole"
 
 
 @dataclass(frozen=True)
@@ -27,6 +36,10 @@ class Job:
     def directory(self) -> Path:
         return ROOT
 
+    @property
+    def is_long(self) -> bool:
+        raise NotImplementedError
+
     def command(self) -> list[str]:
         raise NotImplementedError
 
@@ -39,6 +52,11 @@ class Script(Job):
     line: str
     classes: frozenset[str] = frozenset()
     """The test classes that it has to run."""
+    when: When = When.WHOLE
+
+    @property
+    def is_long(self) -> bool:
+        return self.when is When.WHOLE
 
     def command(self) -> list[str]:
         return ["bash", "-o", "pipefail", "-c", self.line]
@@ -56,6 +74,10 @@ class TestClass(Job):
     @property
     def is_it(self) -> bool:
         return self.name.endswith("IT")
+
+    @property
+    def is_long(self) -> bool:
+        return self.name.endswith("LongIT")
 
     def command(self) -> list[str]:
         """A JVM like the one that Maven would start, without the seconds that Maven takes to get there."""
@@ -101,24 +123,32 @@ def lines_of(text: str) -> list[str]:
     return [line for whole in text.splitlines() if (line := whole.strip()) and not line.startswith("#")]
 
 
-def test_classes() -> list[TestClass]:
+def files() -> list[str]:
     listed = subprocess.check_output(["git", "ls-files", "--cached", "--others", "--exclude-standard"], cwd=ROOT, text=True)
+    return [file for file in sorted(set(listed.splitlines())) if (ROOT / file).exists()]
+
+
+def test_classes() -> list[TestClass]:
     return [
         TestClass(f"{found['module']}/{found['name']}", found["module"], found["path"].replace("/", "."))
-        for file in sorted(set(listed.splitlines()))
+        for file in files()
         if (found := TEST_SOURCE.fullmatch(file))
-        and (ROOT / file).exists()
         and re.search(rf"^(public |final )*class {found['name']}\b", (ROOT / file).read_text(), re.MULTILINE)
     ]
 
 
-def select(scripts: str, patterns: list[str]) -> list[Job]:
-    """The jobs that the patterns name. Without any, the scripts and every *IT: the README's command runs each *Test."""
+def select(scripts: str, patterns: list[str], in_part: bool = False) -> list[Job]:
+    """The jobs that the patterns name. Without any, the scripts and every *IT: the README's command runs each *Test.
+
+    That command takes over ten minutes and cannot be narrowed, so for a run of only a part each *Test is a job in its place.
+    """
     in_memory = {Path(line).stem for line in lines_of((ROOT / ".mvn/in-memory-tests.txt").read_text())}
     classes = test_classes()
     short = frozenset(test.qualified for test in classes if not test.is_it or Path(test.name).name in in_memory)
-    named = (line.split(maxsplit=1) for line in lines_of(scripts))
-    jobs: list[Job] = [Script(name, line, short if name == README else frozenset()) for name, line in named]
+    named = (line.split(maxsplit=2) for line in lines_of(scripts))
+    jobs: list[Job] = [Script(name, line, short if name == README else frozenset(), When(when)) for name, when, line in named]
+    if not patterns and in_part:
+        return [job for job in [*jobs, *classes] if job.name != README]
     if not patterns:
         return jobs + [test for test in classes if test.is_it]
     jobs += classes

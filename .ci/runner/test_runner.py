@@ -8,9 +8,11 @@ import tempfile
 import unittest
 from pathlib import Path
 
+import changes
 import jobs
 import psutil
-from jobs import Job, Script
+from changes import Module
+from jobs import Job, Script, When
 from results import FAILED, PASSED, SKIPPED, Test, judge, reported
 from schedule import Schedule
 from weights import Weight
@@ -24,7 +26,7 @@ def verdicts(job: Job, status: int, *tests: tuple[str, str]) -> list[str]:
 
 class Selecting(unittest.TestCase):
     def test_each_class_runs_in_the_queue_or_under_the_readme(self) -> None:
-        readme, *queued = jobs.select("readme true", [])
+        readme, *queued = jobs.select("readme whole true", [])
         assert isinstance(readme, Script)
         run = [job.qualified for job in queued if isinstance(job, jobs.TestClass)] + list(readme.classes)
         self.assertEqual(set(run), {test.qualified for test in jobs.test_classes()})
@@ -33,6 +35,56 @@ class Selecting(unittest.TestCase):
 
     def test_an_unknown_name_is_refused(self) -> None:
         self.assertRaises(SystemExit, jobs.select, "", ["FenceTest", "NoSuchIT"])
+
+    def test_a_part_runs_each_class_in_place_of_the_readme(self) -> None:
+        part = jobs.select("readme whole true\nlint always true\npython short true\ndrill whole true", [], in_part=True)
+        self.assertEqual(part[3:], jobs.test_classes())
+        short = [job.name for job in part if not job.is_long]
+        self.assertEqual(short, ["lint", "python", *(job.name for job in part[3:] if not job.name.endswith("LongIT"))])
+
+
+class Changing(unittest.TestCase):
+    GRAPH = {
+        "low": Module(frozenset(), frozenset()),
+        "middle": Module(frozenset({"low"}), frozenset({"low"})),
+        "middle/inner": Module(frozenset(), frozenset(), shares_its_tests=True),
+        "tester": Module(frozenset(), frozenset({"middle", "middle/inner"})),
+        "above-tester": Module(frozenset({"tester"}), frozenset({"tester"})),
+        changes.PROGRAM: Module(frozenset({"middle"}), frozenset({"middle"})),
+    }
+    SCRIPTS = [Script("lint", "true", when=When.ALWAYS), Script("checks", "./mvnw"), Script("roll", "harness/upgrade/roll")]
+
+    def touched(self, *changed: str) -> set[str]:
+        every = [*self.SCRIPTS, *(jobs.TestClass(module, module, "") for module in self.GRAPH)]
+        return {job.name for job in every if changes.reach(changed, self.GRAPH).touches(job)}
+
+    def test_a_module_touches_those_above_it_but_not_through_their_tests(self) -> None:
+        self.assertEqual(self.touched("low/src/main/A.java"), {"low", "middle", "tester", changes.PROGRAM, "lint", "checks", "roll"})
+        self.assertEqual(self.touched("tester/pom.xml"), {"tester", "above-tester", "lint", "checks"})
+
+    def test_a_test_touches_its_module_and_those_that_share_it(self) -> None:
+        self.assertEqual(self.touched("low/src/test/ATest.java"), {"low", "lint", "checks"})
+        self.assertEqual(self.touched("middle/inner/src/test/ATest.java"), {"middle/inner", "tester", "lint", "checks"})
+
+    def test_a_script_touches_its_folder_and_the_journal_nothing(self) -> None:
+        self.assertEqual(self.touched("harness/upgrade/roll"), {"lint", "roll"})
+        self.assertEqual(self.touched("journal/runs/a.json"), {"lint"})
+
+    def test_any_other_file_touches_everything(self) -> None:
+        for name in "pom.xml", "bin/fedcat", "removed-module/pom.xml":
+            self.assertEqual(len(self.touched(name)), len(self.GRAPH) + len(self.SCRIPTS))
+
+    def test_a_guide_touches_the_tests_that_run_it(self) -> None:
+        self.assertIn("cli", changes.reach(["docs/querying.md"], changes.modules()).modules)
+
+    def test_the_real_poms_lead_from_the_model_to_the_program_and_not_back(self) -> None:
+        graph = changes.modules()
+        self.assertLessEqual({test.module for test in jobs.test_classes()}, set(graph))
+        self.assertTrue(changes.reach(["model/pom.xml"], graph).program)
+        self.assertNotIn("catalog", changes.reach(["cli/pom.xml"], graph).modules)
+
+    def test_an_unknown_base_is_refused(self) -> None:
+        self.assertRaises(SystemExit, changes.since, "no-such-commit")
 
 
 class Judging(unittest.TestCase):

@@ -21,6 +21,11 @@ class Weight:
 
 # A new job starts early, since it may be long.
 UNKNOWN = Weight(seconds=240, cores=2, gib=3)
+UNKNOWN_TEST = Weight(seconds=6, cores=2, gib=0.5)
+
+
+def guess(name: str) -> Weight:
+    return UNKNOWN_TEST if name.endswith("Test") else UNKNOWN
 
 
 def measured() -> dict[str, Weight]:
