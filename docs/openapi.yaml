@@ -1925,6 +1925,16 @@ components:
               table: {$ref: "#/components/schemas/TableName"}
               sources: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SourceHealth"}}
               problems: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/Text"}}
+              concerns:
+                description: What gives the table a status although no worker fails. From format level 18 on.
+                type: array
+                maxItems: 4
+                items:
+                  type: object
+                  required: [status, text]
+                  properties:
+                    status: {enum: [failing, unattended, stale, late, paused]}
+                    text: {$ref: "#/components/schemas/Text"}
     Activity:
       type: object
       required: [clock_ms, lags, refusals, health]

@@ -38,6 +38,25 @@ tests:
           - {labels: '{alertname="FedcatDiskStalled"}', value: 2}
           - {labels: '{alertname="FedcatHeapFilling"}', value: 1}
 
+  - name: a catalog without a backup, an open transaction and a withheld trim
+    interval: 1m
+    input_series:
+      - {series: 'fedcat_backup_version{job="bare", instance="n1"}', values: -1x60}
+      - {series: 'fedcat_backup_version{job="saved", instance="n1"}', values: 7x60}
+      - {series: 'fedcat_tables{job="bare", instance="n1"}', values: 2x60}
+      - {series: 'fedcat_tables{job="saved", instance="n1"}', values: 2x60}
+      - {series: 'fedcat_collection_paused{job="saved", instance="n1"}', values: 0x60}
+      - {series: 'fedcat_table_troubled{job="saved", instance="n1", table="a.b", status="stale"}', values: 1x60}
+      - {series: 'fedcat_table_troubled{job="saved", instance="n1", table="a.c", status="paused"}', values: 1x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="FedcatNoBackup"}', value: 1}
+          - {labels: '{alertname="FedcatTableStale"}', value: 1}
+          - {labels: '{alertname="FedcatTrimWithheld"}', value: 1}
+
   - name: one clock that stands is a node cut off, and all are a lost majority
     interval: 15s
     input_series:

@@ -58,6 +58,22 @@ groups:
           summary: "Nothing publishes the log of {{ $labels.table }}, so queries miss its new records."
           runbook: a-table-in-trouble
 
+      - alert: FedcatTableStale
+        expr: max by (job, table) (fedcat_table_troubled{status="stale"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Queries of {{ $labels.table }} miss records, as behind an open transaction. 'fedcat table health' says why."
+          runbook: a-table-in-trouble
+
+      - alert: FedcatTrimWithheld
+        expr: max by (job, table) (fedcat_table_troubled{status="paused"}) unless on (job) fedcat_collection_paused == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The collector keeps what {{ $labels.table }} no longer shows, so its stores grow. 'fedcat table health' says why."
+          runbook: a-table-in-trouble
+
       - alert: FedcatPublishingBehind
         expr: max by (job, table, source) (fedcat_publish_lag_seconds) > 30
         for: 1m
@@ -106,6 +122,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The stores of {{ $labels.job }} grow, because its newest backup is too old. Run 'fedcat backup create FILE', or 'fedcat backup release --yes'."
+          runbook: paused-collection
+
+      - alert: FedcatNoBackup
+        expr: max by (job) (fedcat_backup_version) == -1 and max by (job) (fedcat_tables) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} has no backup, so its tables are lost with its voters' disks. Give the voters a backup_dir."
           runbook: paused-collection
 
       - alert: FedcatBackupsFailing

@@ -1,6 +1,10 @@
 package io.fedcat.workers;
 
+import io.fedcat.model.report.Concern;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.turn.Patience;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -33,12 +37,55 @@ public abstract class Worker implements AutoCloseable {
         return Optional.empty();
     }
 
+    /** What an operator should know although nothing fails, as of the last round. */
+    public List<Concern> concerns() {
+        return List.of();
+    }
+
     /** Does rounds until none is left to do. */
     public final void drain() {
         boolean more = true;
         while (more) {
             more = round();
         }
+    }
+
+    /**
+     * Does rounds until the work that waits now is done. Where another process holds a claim, it waits for that to do the work or to lose the claim.
+     *
+     * @throws StoreException if some is left, because of an {@linkplain #obstacle obstacle} or since nobody has got any further within the context's patience
+     */
+    public final void finish() {
+        Goal goal = goal();
+        long least = Long.MAX_VALUE;
+        Patience patience = new Patience(context.patience());
+        while (true) {
+            boolean more = round();
+            if (more && goal.hasSequel()) {
+                patience = new Patience(context.patience());
+                continue;
+            }
+            long left = goal.left();
+            if (left == 0) {
+                return;
+            }
+            if (left < least || more) {
+                least = Math.min(least, left);
+                patience = new Patience(context.patience());
+            } else if (obstacle().isPresent() || !patience.pause()) {
+                throw new StoreException("expected %s to do all that waited in %s; found work left, since %s"
+                        .formatted(
+                                context.name(),
+                                context.table(),
+                                obstacle()
+                                        .orElse("nobody gets any further. 'fedcat claim list' shows who holds it up")));
+            }
+        }
+    }
+
+    /** What {@link #finish} must reach, as of now. */
+    protected Goal goal() {
+        return Goal.NONE;
     }
 
     /** Does rounds on a new thread, until the result is closed. */

@@ -45,7 +45,7 @@ abstract class WorkerCommand extends StoreCommand {
     @Nullable
     String name;
 
-    @Option(names = "--once", description = "Do what can be done now, and end.")
+    @Option(names = "--once", description = "Do all the work that waits now, and end.")
     boolean once;
 
     @Mixin
@@ -73,15 +73,15 @@ abstract class WorkerCommand extends StoreCommand {
             runUntilStopped(workers);
             return;
         }
-        workers.parallelStream().forEach(WorkerCommand::drain);
+        workers.parallelStream().forEach(WorkerCommand::finish);
         if (unfinished.exists()) {
             throw ExitCode.FAILED.failure("some of the work could not be done; see the messages above");
         }
     }
 
-    private static void drain(Worker worker) {
+    private static void finish(Worker worker) {
         try (worker) {
-            worker.drain();
+            worker.finish();
         }
     }
 

@@ -20,22 +20,39 @@ public record PoolReport(String pool, List<Entry> tables) {
     /**
      * @param sources empty until the pool has inspected the table
      * @param problems why workers cannot do their work, for people
+     * @param concerns from format level 18 on
      */
     public record Entry(
             TableName table,
             @Omittable List<SourceHealth> sources,
-            @Omittable List<String> problems) {
+            @Omittable List<String> problems,
+            @Omittable List<Concern> concerns) {
         public Entry {
+            Limits.atMost("concerns", concerns.size(), MAX_PROBLEMS);
+            concerns = List.copyOf(concerns);
             Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
             Limits.atMost("problems", problems.size(), MAX_PROBLEMS);
             problems.forEach(problem -> Limits.text("a problem", problem));
             sources = List.copyOf(sources);
             problems = List.copyOf(problems);
         }
+
+        public Entry(TableName table, List<SourceHealth> sources, List<String> problems) {
+            this(table, sources, problems, List.of());
+        }
+
+        public Entry withoutConcerns() {
+            return new Entry(table, sources, problems);
+        }
     }
 
     public PoolReport {
         Limits.text("a pool", pool);
         tables = Limits.some("tables", tables, MAX_TABLES);
+    }
+
+    /** A store's error may be long, and may quote any bytes. */
+    public static String printable(String text) {
+        return text.substring(0, Math.min(text.length(), Limits.TEXT_LENGTH)).replaceAll("[\\p{Cc}\\p{Cs}]+", " ");
     }
 }

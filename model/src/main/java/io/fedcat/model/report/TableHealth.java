@@ -27,11 +27,11 @@ public record TableHealth(
         FAILING,
         /** No pool runs the table, and a log of it has no publisher. */
         UNATTENDED,
-        /** Publishing is behind, so queries miss recent records. */
+        /** Publishing is behind, or waits for an open transaction, so queries miss recent records. */
         STALE,
         /** Hand-offs are behind. */
         LATE,
-        /** Collectors wait for a backup, so the stores grow. */
+        /** Collectors wait for a backup, or withhold a trim, so the stores grow. */
         PAUSED,
         /** No pool has reported on the table, so nothing is known of its stores. */
         UNMONITORED,

@@ -3,6 +3,7 @@ package io.fedcat.server.monitor;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.HealthList;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,20 +75,27 @@ public final class HealthBoard {
 
     /** A report can be ten times the size of its table, and reports are in no budget of the catalog. */
     static PoolReport.Entry shortened(PoolReport.Entry entry, Table table, long mostCharacters) {
-        List<String> problems = new ArrayList<>();
+        List<String> texts = new ArrayList<>();
         long left = mostCharacters;
-        for (String problem : entry.problems()) {
+        for (String text : Stream.concat(
+                        entry.problems().stream(), entry.concerns().stream().map(Concern::text))
+                .toList()) {
             if (left > 0) {
-                int characters = (int) Math.min(left, problem.codePointCount(0, problem.length()));
-                problems.add(problem.substring(0, problem.offsetByCodePoints(0, characters)));
+                int characters = (int) Math.min(left, text.codePointCount(0, text.length()));
+                texts.add(text.substring(0, text.offsetByCodePoints(0, characters)));
                 left -= characters;
             }
         }
+        List<String> problems =
+                texts.subList(0, Math.min(texts.size(), entry.problems().size()));
+        List<Concern> concerns = IntStream.range(0, texts.size() - problems.size())
+                .mapToObj(i -> new Concern(entry.concerns().get(i).status(), texts.get(problems.size() + i)))
+                .toList();
         List<SourceHealth> sources = entry.sources().stream()
                 .filter(source -> table.find(source.name()).isPresent())
                 .limit(table.sources().size())
                 .toList();
-        return new PoolReport.Entry(table.name(), sources, problems);
+        return new PoolReport.Entry(table.name(), sources, problems, concerns);
     }
 
     /** The health of a page of tables that this catalog has listed. */

@@ -2,6 +2,7 @@ package io.fedcat.server.monitor;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.report.TableHealth;
@@ -39,6 +40,10 @@ final class HealthRules {
         List<String> problems = new ArrayList<>(report == null ? List.of() : report.problems());
         EnumSet<Status> fitting = EnumSet.of(
                 !problems.isEmpty() ? Status.FAILING : reported.isEmpty() ? Status.UNMONITORED : Status.HEALTHY);
+        for (Concern concern : report == null ? List.<Concern>of() : report.concerns()) {
+            fitting.add(concern.status());
+            problems.add(concern.text());
+        }
         boolean quarantined = catalog.isQuarantined(table.name());
         if (quarantined) {
             fitting.add(Status.UNATTENDED);

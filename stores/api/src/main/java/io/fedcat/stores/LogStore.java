@@ -169,6 +169,11 @@ public interface LogStore extends LaneStore {
      */
     LaneVector ends(int lanes);
 
+    /** As {@link #ends}, but with the records of open transactions, and those behind them. */
+    default LaneVector written(int lanes) {
+        return ends(lanes);
+    }
+
     /**
      * Checks that the log is the one that the table published from, and that it still holds what was published. A
      * publisher must publish only the ends that this returns, or its publish could hide a truncation from readers.

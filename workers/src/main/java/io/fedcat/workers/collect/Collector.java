@@ -4,6 +4,8 @@ import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Concern;
+import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
@@ -83,6 +85,19 @@ public final class Collector extends Worker {
         }
     }
 
+    @Override
+    public List<Concern> concerns() {
+        return lastWithheld.entrySet().stream()
+                // The nodes know of a pause by themselves.
+                .filter(reasons -> !reasons.getKey().equals(WHOLE_TABLE))
+                .flatMap(reasons -> reasons.getValue().stream()
+                        .limit(1)
+                        .map(reason -> Concern.of(
+                                TableHealth.Status.PAUSED,
+                                "The collector, in '%s': %s".formatted(reasons.getKey(), reason))))
+                .toList();
+    }
+
     private boolean collectAll() {
         collected.clear();
         Retention retention = catalog.retention();
@@ -94,6 +109,7 @@ public final class Collector extends Worker {
             // restore.
             return true;
         }
+        lastWithheld.keySet().removeIf(source -> isForgotten(source, retention));
         reportWithheld(WHOLE_TABLE, retention.paused() ? List.of(Retention.PAUSE) : List.of());
         if (retention.paused()) {
             found.ifPresent(table -> tendWhilePaused(table, retention));
@@ -223,6 +239,7 @@ public final class Collector extends Worker {
         copies.keepUncopied(table, source, retention);
         LaneVector start = Tenancy.of(table, source).lowest(retention, Retention.Store::start);
         if (!IngestNotes.read(context).settleBeforeTrim(table, source, start, IngestNotes.LIFE_OF_A_BATCH)) {
+            context.report(Step.WITHHELD, source.name(), 0, "it is trimmed once an ingest's last batch is settled");
             return 0;
         }
         keepOlderHolds(log, table.id());
@@ -368,6 +385,13 @@ public final class Collector extends Worker {
         if (!reasons.equals(lastWithheld.put(source, reasons))) {
             reasons.forEach(reason -> context.report(Step.WITHHELD, source, 0, reason));
         }
+    }
+
+    private static boolean isForgotten(String source, Retention retention) {
+        return !source.equals(WHOLE_TABLE)
+                && !source.equals(DEAD_FILES)
+                && retention.stores().stream().noneMatch(store -> store.source().equals(source))
+                && retention.departed().stream().noneMatch(gone -> gone.source().equals(source) && !gone.freed());
     }
 
     private boolean isNeededBySearch(Retention.Departed source, Table table, Retention retention) {

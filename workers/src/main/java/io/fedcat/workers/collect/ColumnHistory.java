@@ -34,7 +34,9 @@ final class ColumnHistory {
         ANY,
         /** It may have been added or widened since, so either may be null, and they need to be equal only as floats. */
         NEAR,
-        EQUAL
+        EQUAL,
+        /** As {@link #NEAR}, for a value halfway between two floats. Its text may have been rounded to either. */
+        BETWEEN
     }
 
     private record Settled(LaneVector named, LaneVector set) {}

@@ -66,7 +66,11 @@ final class Fingerprints {
         int slot = slotOf(row.origin());
         for (int[] group : groups) {
             Likeness likeness = history.likeness(group[0], lane, row.position());
-            hashes[slot++] = isExcused(likeness, row, group) ? 0 : hash(likeness, row, group);
+            if (likeness == Likeness.NEAR && row.get(group[0]) instanceof Double wide && isBetweenFloats(wide)) {
+                hashes[slot++] = hashOfLower((float) Math.nextDown(wide));
+            } else {
+                hashes[slot++] = isExcused(likeness, row, group) ? 0 : hash(likeness, row, group);
+            }
         }
     }
 
@@ -78,18 +82,38 @@ final class Fingerprints {
         int slot = slotOf(copy.origin());
         for (int[] group : groups) {
             int expected = hashes[slot++];
-            Likeness likeness = LIKENESSES.get(expected & LIKENESS_BITS);
-            if (expected != 0
-                    && (copy.values().isEmpty()
-                            || !(isExcused(likeness, copy, group) || hash(likeness, copy, group) == expected))) {
+            if (expected != 0 && (copy.values().isEmpty() || !matches(copy, group, expected))) {
                 return false;
             }
         }
         return true;
     }
 
+    private boolean matches(Row copy, int[] group, int expected) {
+        Likeness likeness = LIKENESSES.get(expected & LIKENESS_BITS);
+        if (likeness == Likeness.BETWEEN && copy.get(group[0]) instanceof Double wide) {
+            return hashOfLower(wide.floatValue()) == expected
+                    || hashOfLower(Math.nextDown(wide.floatValue())) == expected;
+        }
+        return isExcused(likeness, copy, group) || hash(likeness, copy, group) == expected;
+    }
+
     private static boolean isExcused(Likeness likeness, Row row, int[] group) {
-        return likeness == Likeness.ANY || (likeness == Likeness.NEAR && row.get(group[0]) == null);
+        return likeness == Likeness.ANY || (likeness != Likeness.EQUAL && row.get(group[0]) == null);
+    }
+
+    private static boolean isBetweenFloats(double value) {
+        return (float) Math.nextDown(value) < (float) Math.nextUp(value);
+    }
+
+    private int hashOfLower(float lower) {
+        checksum.reset();
+        update(Float.floatToIntBits(lower));
+        return tagged(Likeness.BETWEEN);
+    }
+
+    private int tagged(Likeness likeness) {
+        return ((int) checksum.getValue() & ~LIKENESS_BITS) | LIKENESSES.indexOf(likeness);
     }
 
     private int hash(Likeness likeness, Row row, int[] group) {
@@ -110,7 +134,7 @@ final class Fingerprints {
                 checksum.update(text);
             }
         }
-        return ((int) checksum.getValue() & ~LIKENESS_BITS) | LIKENESSES.indexOf(likeness);
+        return tagged(likeness);
     }
 
     private void update(long value) {

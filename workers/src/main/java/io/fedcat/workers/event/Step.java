@@ -33,7 +33,7 @@ public enum Step {
     COLLECTING,
     /** The collector has freed space in a store. */
     COLLECTED,
-    /** The collector leaves a lane of a log untrimmed, because it holds records that the table never took. */
+    /** Work is left for a reason that is no failure, as when a lane holds records that the table never took, and is not trimmed. */
     WITHHELD,
     /** A round has thrown. The worker goes on. */
     FAILED;

@@ -12,6 +12,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.Goal;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -21,6 +22,7 @@ import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,9 @@ public final class Folder extends Worker {
 
     /** The last snapshot that had nothing worth compacting. Remembering it spares an idle table the claims. */
     private @Nullable Seen settled;
+
+    /** Whether the last round may have had work, and found the claim taken. */
+    private boolean isHeldUp;
 
     /** @param targetBytes the size of file to compact towards; 0 to leave files as they are */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes) {
@@ -70,6 +75,7 @@ public final class Folder extends Worker {
 
     @Override
     public boolean round() {
+        isHeldUp = false;
         Table before = catalog.table();
         if (before.source(source).writableFiles().manifests().isEmpty()
                 && toCompact(before).isEmpty()) {
@@ -77,12 +83,23 @@ public final class Folder extends Worker {
         }
         Optional<Turn> taken = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE);
         if (taken.isEmpty()) {
+            isHeldUp = true;
             return false;
         }
         try (Turn turn = taken.get()) {
             Table table = turn.table();
             return fold(turn, table) && compact(turn, turn.table());
         }
+    }
+
+    @Override
+    protected Goal goal() {
+        Set<Manifest> waiting =
+                Set.copyOf(catalog.table().source(source).writableFiles().manifests());
+        return () -> catalog.table().source(source).files().manifests().stream()
+                        .filter(waiting::contains)
+                        .count()
+                + (isHeldUp ? 1 : 0);
     }
 
     /** Returns whether nothing was refused. */

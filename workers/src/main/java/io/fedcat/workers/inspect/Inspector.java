@@ -1,6 +1,7 @@
 package io.fedcat.workers.inspect;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -11,12 +12,14 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,9 @@ public final class Inspector extends Worker {
     private final Map<String, Backlog> unmoved = new HashMap<>();
     private final Map<String, Counted> snapshots = new HashMap<>();
     private final Map<String, DeadCount> dead = new HashMap<>();
+    private final Map<String, OpenTransactions> transactions = new HashMap<>();
+
+    private final List<Concern> concerns = new ArrayList<>();
 
     private volatile List<SourceHealth> findings = List.of();
 
@@ -54,8 +60,14 @@ public final class Inspector extends Worker {
     }
 
     @Override
+    public List<Concern> concerns() {
+        return List.copyOf(concerns);
+    }
+
+    @Override
     public boolean round() {
         Table table = catalog.table();
+        concerns.clear();
         findings =
                 table.sources().stream().map(source -> inspect(table, source)).toList();
         return false;
@@ -97,9 +109,7 @@ public final class Inspector extends Worker {
         long overdueMs = source.move() == null
                 ? 0
                 : lagMs(unmoved, source, bounds.start(), dueBelow(store, source, source.move()));
-        LaneVector written = source.kind() == SourceKind.LOG
-                ? context.stores().log(table, source).ends(bounds.count())
-                : bounds.end();
+        LaneVector written = source.kind() == SourceKind.LOG ? publishableEnds(table, source) : bounds.end();
         return new SourceHealth(
                 source.name(),
                 source.kind(),
@@ -107,6 +117,18 @@ public final class Inspector extends Worker {
                 Backlog.distance(bounds.end(), written),
                 lagMs(unpublished, source, bounds.end(), written),
                 overdueMs);
+    }
+
+    private LaneVector publishableEnds(Table table, Source source) {
+        LogStore log = context.stores().log(table, source);
+        LaneVector published = source.lanes().end();
+        LaneVector written = log.written(published.size());
+        LaneVector ends = Backlog.distance(published, written) == 0 ? written : log.ends(published.size());
+        transactions
+                .computeIfAbsent(source.name(), OpenTransactions::new)
+                .observe(ends, written, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))
+                .ifPresent(concerns::add);
+        return ends;
     }
 
     private long live(Table table, Source source, long stored) {

@@ -6,6 +6,7 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -13,6 +14,7 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
+import io.fedcat.workers.Goal;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -110,6 +112,18 @@ public final class Mover extends Worker {
     @Override
     public Optional<String> obstacle() {
         return stopped.map(why -> "a lane has stopped: " + why).or(() -> retentionRisk);
+    }
+
+    @Override
+    protected Goal goal() {
+        LaneVector ends = catalog.table().source(route.from()).lanes().end();
+        return () -> {
+            Table table = catalog.table();
+            return schedule.overdue(table, allLanes(table)).stream()
+                    .filter(range -> range.lane() < ends.size())
+                    .mapToLong(range -> Math.max(0, Math.min(range.to(), ends.get(range.lane())) - range.from()))
+                    .sum();
+        };
     }
 
     /**

@@ -2,6 +2,7 @@ package io.fedcat.workers.pool;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Concern;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -43,6 +44,7 @@ final class Job {
     private Duration retryAfter = FIRST_RETRY;
     private @Nullable RuntimeException failure;
     private volatile @Nullable String problem;
+    private volatile List<Concern> concerns = List.of();
     private volatile @Nullable Long failingSinceNanos;
     private volatile boolean hasRun;
     private volatile Duration blockedFor = Duration.ZERO;
@@ -81,6 +83,7 @@ final class Job {
             context.reportFailure(new IllegalStateException(e));
         }
         problem = failure != null ? describe(failure) : worker.obstacle().orElse(null);
+        concerns = worker.concerns();
         failingSinceNanos = failure == null || more || isCatalogDown(failure)
                 ? null
                 : Objects.requireNonNullElse(failingSinceNanos, began);
@@ -134,6 +137,10 @@ final class Job {
             return Optional.of("The " + role + " has waited " + blocked.toSeconds() + " s for a store or a claim");
         }
         return Optional.ofNullable(last).map(text -> "The " + role + ": " + text);
+    }
+
+    List<Concern> concerns() {
+        return concerns;
     }
 
     private void observe(Event event) {

@@ -1,7 +1,7 @@
 package io.fedcat.workers.pool;
 
 import io.fedcat.client.HeldClaim;
-import io.fedcat.model.Limits;
+import io.fedcat.model.report.Concern;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.workers.WorkerContext;
@@ -9,6 +9,7 @@ import io.fedcat.workers.inspect.Inspector;
 import io.fedcat.workers.publish.Publisher;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,9 +153,13 @@ final class PooledTable {
                 : jobs().flatMap(job -> job.problem().stream());
         List<String> problems = Stream.concat(offer, reasons)
                 .limit(PoolReport.MAX_PROBLEMS)
-                .map(PooledTable::printable)
+                .map(PoolReport::printable)
                 .toList();
-        return new PoolReport.Entry(context.table(), sources, problems);
+        List<Concern> concerns = jobs().flatMap(job -> job.concerns().stream())
+                .sorted(Comparator.comparing(Concern::status))
+                .limit(PoolReport.MAX_PROBLEMS)
+                .toList();
+        return new PoolReport.Entry(context.table(), sources, problems, concerns);
     }
 
     /** Gives the table up. The result completes once the rounds that are under way have ended. */
@@ -177,10 +182,5 @@ final class PooledTable {
 
     private Stream<Job> jobs() {
         return byRole.values().stream().map(Started::job);
-    }
-
-    /** A store's error may be long, and may quote any bytes. */
-    private static String printable(String text) {
-        return text.substring(0, Math.min(text.length(), Limits.TEXT_LENGTH)).replaceAll("[\\p{Cc}\\p{Cs}]+", " ");
     }
 }

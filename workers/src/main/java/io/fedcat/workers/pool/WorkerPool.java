@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.HeldClaim;
 import io.fedcat.client.PinnedCut;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -93,11 +94,13 @@ public final class WorkerPool implements AutoCloseable {
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private final Takeovers takeovers;
     private final GuestTables guests;
+    private final LevelWatch concernsLevel;
     private long reportedAtNanos = System.nanoTime();
     private long soughtOffersAtNanos = System.nanoTime();
 
     private WorkerPool(FedcatClient client, StoreSettings settings, PoolOptions options) {
         this.client = client;
+        this.concernsLevel = new LevelWatch(client, FormatLevel.LEVEL_18);
         this.settings = settings;
         this.options = options;
         this.takeovers = new Takeovers(settings);
@@ -452,8 +455,10 @@ public final class WorkerPool implements AutoCloseable {
             return;
         }
         reportedAtNanos = System.nanoTime();
-        List<PoolReport.Entry> entries =
-                held.values().stream().map(PooledTable::report).toList();
+        List<PoolReport.Entry> entries = held.values().stream()
+                .map(PooledTable::report)
+                .map(entry -> entry.concerns().isEmpty() || concernsLevel.isReached() ? entry : entry.withoutConcerns())
+                .toList();
         for (int first = 0; first < entries.size(); first += PoolReport.MAX_TABLES) {
             client.report(new PoolReport(
                     name, entries.subList(first, Math.min(first + PoolReport.MAX_TABLES, entries.size()))));

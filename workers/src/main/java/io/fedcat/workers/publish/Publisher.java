@@ -3,6 +3,7 @@ package io.fedcat.workers.publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.workers.Goal;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
@@ -71,6 +72,11 @@ public final class Publisher extends Worker {
     @Override
     public Optional<String> obstacle() {
         return resolver.obstacle().or(resolver::warning);
+    }
+
+    @Override
+    protected Goal goal() {
+        return LogGoal.now(context, source);
     }
 
     /** Whether the log has lately grown so fast that other processes should help. Any thread may ask. */

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,26 @@ class AlteredCopiesIT extends OnOwnCatalog {
         if (historyIsGone) {
             awaitHorizon();
         }
+
+        shipments.collect();
+
+        assertThat(Exported.recovery(shipments).kept().what()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"files", "rows"})
+    void aNumberHalfwayBetweenTwoFloatsIsNotAlteredByAWidening(String to) {
+        shipments.alter(new SchemaEdit.Add("price", ColumnType.parse("float"), false));
+        Random dice = new Random(1);
+        for (int id = 0; id < 60; id++) {
+            float lower =
+                    List.of(0f, -Float.MIN_VALUE, 1e30f, -20f, 1e-40f, 20f).get(id % 6)
+                            * (id < 6 ? 1 : 1 + dice.nextFloat());
+            append("{\"id\": %s, \"price\": %s}".formatted(100 + id, ((double) lower + Math.nextUp(lower)) / 2));
+        }
+        shipments.ingest(LOG, 1);
+        shipments.move(LOG, to);
+        shipments.alter(new SchemaEdit.Widen("price", ColumnType.parse("double")));
 
         shipments.collect();
 

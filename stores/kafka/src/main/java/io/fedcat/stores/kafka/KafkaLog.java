@@ -200,6 +200,11 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public LaneVector written(int lanes) {
+        return Topic.padded(topic.highWatermarks(topic.partitions()), lanes);
+    }
+
+    @Override
     public LogEnds check(LaneBounds published) {
         return checks.check(published, true);
     }
