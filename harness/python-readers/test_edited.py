@@ -45,5 +45,5 @@ class EditedTest(unittest.TestCase):
         shared = rig.shared()
         table = shared.create("followed", {"id": "long"})
         shared.ingest(table, [{"id": 7}])
-        shared.run("changes", table, shared.dir / "followed.cursor", "--parquet", shared.dir / "followed.parquet")
+        shared.run("changes", "--advance", table, shared.dir / "followed.cursor", "--parquet", shared.dir / "followed.parquet")
         self.assertEqual(pl.read_parquet(shared.dir / "followed.parquet").rows(), [(7,)])

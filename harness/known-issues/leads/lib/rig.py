@@ -111,7 +111,7 @@ def put_back(copy, directory):
 
 def changes():
     """The new rows of the table. None if the cursor is refused."""
-    done = fedcat("changes", T, WORK + "/cursor", "--json", must=False)
+    done = fedcat("changes", T, WORK + "/cursor", "--advance", "--json", must=False)
     return None if done.returncode else sorted(rows_of(done))
 
 

@@ -114,17 +114,47 @@ class ChangesIT extends OnOneNode {
     }
 
     @Test
+    void theCursorMovesOnlyIfThatIsAskedFor() throws IOException {
+        ingest("log", 1);
+
+        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.USAGE, "--advance");
+
+        assertThat(changes("")).containsExactly("1,0");
+    }
+
+    @Test
+    void noDeleteOfAnEarlierRowGoesUnlisted() throws IOException {
+        ingest("log", 1);
+        ingest("rows", 2);
+        run("sql", "INSERT INTO %s VALUES (3, 0)".formatted(table)).text();
+        changes("");
+        ingest("log", 4);
+        run("sql", "INSERT INTO %1$s VALUES (5, 0), (6, 0); DELETE FROM %1$s WHERE id IN (4, 5)".formatted(table))
+                .text();
+        assertThat(changes("")).containsExactly("6,0");
+
+        for (int id = 1; id <= 3; id++) {
+            run("sql", "DELETE FROM %s WHERE id = %s".formatted(table, id)).text();
+
+            run("changes --advance", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "--ignore-deletes");
+            assertThat(changes("--ignore-deletes")).isEmpty();
+            assertThat(changes("")).isEmpty();
+        }
+    }
+
+    @Test
     void itPassesOverNoCorrectionAndNoDetachSilently() throws IOException {
         ingest("rows", 1);
         ingest("log", 2);
         changes("");
         run("correct --key id=1 --set n=5", table).text();
 
-        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a correction since the last run");
+        run("changes --advance", table, home.resolve("cursor"))
+                .assertFailed(ExitCode.REFUSED, "a correction since the last run");
         assertThat(changes("--ignore-corrections")).isEmpty();
         assertThat(changes("")).isEmpty();
         run("table detach --discard", table, "log").text();
-        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a source was detached");
+        run("changes --advance", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "a source was detached");
     }
 
     @Test
@@ -134,7 +164,7 @@ class ChangesIT extends OnOneNode {
         deleteDataFiles();
         run("salvage --accept-loss", table).text();
 
-        run("changes", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "salvaged since");
+        run("changes --advance", table, home.resolve("cursor")).assertFailed(ExitCode.REFUSED, "salvaged since");
         Files.delete(home.resolve("cursor"));
         changes("");
         ingest("log", 8);
@@ -157,7 +187,8 @@ class ChangesIT extends OnOneNode {
                 .text();
         Path file = home.resolve("out.parquet");
 
-        run("changes", table, home.resolve("cursor"), "--parquet", file).text();
+        run("changes --advance", table, home.resolve("cursor"), "--parquet", file)
+                .text();
 
         assertThat(run("sql --json", "SELECT stops FROM '%s'".formatted(file)).text())
                 .contains("Oslo")
@@ -176,7 +207,12 @@ class ChangesIT extends OnOneNode {
                     .text();
             List<String> command = new ArrayList<>(Jvm.command(List.of("-Xmx256m"), Fedcat.class));
             command.addAll(List.of(
-                    catalog, "changes", "--csv", table, home.resolve("cursor").toString()));
+                    catalog,
+                    "changes",
+                    "--advance",
+                    "--csv",
+                    table,
+                    home.resolve("cursor").toString()));
             Path output = elsewhere.resolve("second.txt");
 
             Process first = new ProcessBuilder(command)
@@ -212,7 +248,10 @@ class ChangesIT extends OnOneNode {
     }
 
     private List<String> changes(String options) {
-        return run("changes --csv " + options, table, home.resolve("cursor"))
+        return run(
+                        "changes --csv " + (options.contains("--next") ? "" : "--advance ") + options,
+                        table,
+                        home.resolve("cursor"))
                 .text()
                 .lines()
                 .skip(1)

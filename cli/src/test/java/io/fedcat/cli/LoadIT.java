@@ -93,7 +93,7 @@ class LoadIT extends LoadedTables {
     void loadedRowsAreOrdinaryRows() throws IOException {
         create("id long; name string", "sort_by: [name]").text();
         run("sql", "INSERT INTO %s VALUES (1, 'a')".formatted(table)).text();
-        String changes = "changes %s %s".formatted(table, home.resolve("cursor"));
+        String changes = "changes --advance %s %s".formatted(table, home.resolve("cursor"));
         run(changes).text();
         load(write("a.csv", "id,name\n2,z\n3,y\n4,x\n")).text();
         assertThat(run(changes + " --csv").text().lines().skip(1)).containsExactlyInAnyOrder("2,z", "3,y", "4,x");

@@ -213,7 +213,10 @@ final class Server {
                         config.member().name(),
                         voter,
                         Path.of(config.dataDir())));
-        backups.ifPresent(AutomaticBackups::start);
+        backups.ifPresentOrElse(
+                AutomaticBackups::start,
+                () -> LOG.warn(
+                        "This voter has no backup_dir. Without a backup, the catalog is lost with its voters' disks."));
         ReplayWait.await(raft.machine(), loadedIndex, behind);
         HttpApi api = HttpApi.start(
                 config,

@@ -323,7 +323,7 @@ class PurgeIT extends OnOwnCatalog {
         isAway.set(true);
 
         Purge.Report waiting =
-                new Purge.Report(first.rows(), List.of("whatever the first round found"), List.of(), List.of());
+                new Purge.Report(first.rows(), List.of("whatever the first round found"), List.of(), List.of(), false);
         assertThat(purge.awaitEnd(waiting, Duration.ofMillis(50))).matches(Purge.Report::isComplete);
         assertThat(isAway).isFalse();
     }

@@ -48,10 +48,22 @@ public final class ChangesCommand extends CatalogCommand implements Callable<Int
     @Option(
             names = "--next",
             paramLabel = "FILE",
-            description =
-                    "Write the new cursor here, for the job to move into place once it has succeeded. Default: over CURSOR.")
+            description = "Write the new cursor here, for the job to move into place once it has succeeded.")
     @Nullable
     Path next;
+
+    @Option(
+            names = "--advance",
+            description =
+                    "Move CURSOR as soon as the rows are written. A job that fails after that never gets them again.")
+    boolean advance;
+
+    // It lets a job that only appends follow a table that is edited; there is no gain to measure. It is off because
+    // the job then keeps deleted rows. Turn it on if that is acceptable. See journal/decisions/true-exit-codes.md.
+    @Option(
+            names = "--ignore-deletes",
+            description = "Go on although rows that an earlier run printed have been deleted or updated.")
+    boolean ignoreDeletes;
 
     @Option(
             names = "--deletes",
@@ -79,6 +91,11 @@ public final class ChangesCommand extends CatalogCommand implements Callable<Int
         if (Stream.of(json(), csv, parquet != null).filter(chosen -> chosen).count() > 1) {
             throw ExitCode.USAGE.failure("expected one of --json, --csv and --parquet; found more");
         }
+        if (advance == (next != null)) {
+            throw ExitCode.USAGE.failure(
+                    "expected either --next FILE, which the job moves over CURSOR once it has succeeded, or --advance, which moves CURSOR"
+                            + " whatever becomes of the rows; found " + (advance ? "both" : "neither"));
+        }
         Path named = (next == null ? cursor : next).toAbsolutePath();
         Path target = Files.exists(named) ? named.toRealPath() : named;
         try (FileChannel lock = FileChannel.open(
@@ -105,6 +122,10 @@ public final class ChangesCommand extends CatalogCommand implements Callable<Int
                 throw ExitCode.REFUSED.failure(
                         "a correction since the last run may have changed rows that it printed, and such a change cannot be listed."
                                 + " Remove the cursor to start again from all rows, or add --ignore-corrections");
+            }
+            if (changes.hasDeletes() && !deletes && !ignoreDeletes) {
+                throw ExitCode.REFUSED.failure(
+                        "rows from before the last run have been deleted or updated since. Add --deletes to list them, or --ignore-deletes");
             }
             print(changes);
             if (out().checkError()) {

@@ -10,7 +10,9 @@ public enum ExitCode {
     UNKNOWN(4),
     UNAVAILABLE(5),
     /** In place of {@link #USAGE} and {@link #REFUSED}, which say that nothing has changed, once something has. */
-    PARTLY_DONE(6);
+    PARTLY_DONE(6),
+    /** All that fedcat can do is done, and the result is not whole. The output names the rest. */
+    OUT_OF_REACH(8);
 
     private final int number;
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         name = "purge",
         description = "Erase the bytes of a table's deleted rows, and of the old versions of its updated ones.",
         footer =
-                "%nIt rewrites and collects what it can, and then searches the stores. The exit code is 3 or 6 while any still has such a row.")
+                "%nIt rewrites and collects what it can, and then searches the stores. The exit code is 3 or 6 while any still has such a row, and 8 if one may where fedcat cannot erase it.")
 public final class PurgeCommand extends StoreCommand {
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
@@ -56,6 +56,9 @@ public final class PurgeCommand extends StoreCommand {
         if (!report.isComplete()) {
             throw ExitCode.REFUSED.failure("the purge is not complete. Run it again"
                     + (report.stuck().isEmpty() ? " later, or with --wait" : " once nothing is stuck"));
+        }
+        if (report.leftOutOfReach()) {
+            throw ExitCode.OUT_OF_REACH.failure("erased rows may be left out of reach. Erase them there yourself");
         }
     }
 }

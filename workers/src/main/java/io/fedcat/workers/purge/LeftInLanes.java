@@ -65,13 +65,13 @@ final class LeftInLanes {
         noteShown(found, source, shown);
         noteMoved(found, source, pinned);
         if (untrimmed > 0) {
-            found.unreachable(
+            found.leftOutOfReach(
                     ("%d rows that have moved on are still in the log '%s'. A topic loses them by its own retention, or once fedcat may trim it,"
                                     + " and a local log when all of their segment has moved")
                             .formatted(untrimmed, source.name()));
             found.noteKept(source);
         } else if (hasMovedRecords && !dead.isEmpty() && mayHaveTakenRowsAgain(found.table())) {
-            found.unreachable(
+            found.leftOutOfReach(
                     "the log '%s' may have the first records of rows that were ingested again after a restore or a salvage, until it loses those records"
                             .formatted(source.name()));
             found.noteKept(source);

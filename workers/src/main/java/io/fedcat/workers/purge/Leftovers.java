@@ -26,6 +26,7 @@ final class Leftovers {
     private final List<String> stuck = new ArrayList<>();
     private final List<String> unreachable = new ArrayList<>();
     private boolean isNeeded;
+    private boolean isLeftOutOfReach;
     private long oldestRetained;
 
     Leftovers(WorkerContext context, Table table, Retention retention) {
@@ -85,6 +86,12 @@ final class Leftovers {
         unreachable.add(what);
     }
 
+    /** For a place that the erased rows have been in, and that may still have them. */
+    void leftOutOfReach(String what) {
+        unreachable(what);
+        isLeftOutOfReach = true;
+    }
+
     void noteKept(Source source) {
         stores().open(table, source)
                 .kept()
@@ -115,11 +122,11 @@ final class Leftovers {
                                 .map(Retention.Departed::source))
                 .filter(name -> table.find(name).isEmpty())
                 .distinct()
-                .forEach(name -> unreachable(
+                .forEach(name -> leftOutOfReach(
                         "'%s' was detached, and is not searched. A log keeps the records that were discarded with it"
                                 .formatted(name)));
         if (!table.edits().ofGraves().isEmpty()) {
-            unreachable(
+            leftOutOfReach(
                     "the hashes of the latest deleted keys stay among the table's metadata, with their values in the order columns, so that a replay cannot bring their rows back."
                             + " To erase them and give that up, run 'fedcat table upsert %s%s --forget-deletes', and purge again"
                                     .formatted(table.name(), table.keyed() ? "" : " --off"));
@@ -130,6 +137,10 @@ final class Leftovers {
         unreachable(
                 "copies outside the stores, such as their backups, what a relocation left behind, a bucket's older versions, exports, the inboxes' files and the SQL servers' local copies, are not searched");
         return new Purge.Report(
-                rows, List.copyOf(waiting), stuck.stream().distinct().toList(), List.copyOf(unreachable));
+                rows,
+                List.copyOf(waiting),
+                stuck.stream().distinct().toList(),
+                List.copyOf(unreachable),
+                isLeftOutOfReach);
     }
 }

@@ -41,8 +41,10 @@ public final class Purge {
      * @param waiting what still holds such rows, and will let them go in time
      * @param stuck what holds them until somebody acts
      * @param unreachable where fedcat cannot look
+     * @param leftOutOfReach whether one of those places is a source of the table that has such rows, or that may have
      */
-    public record Report(long rows, List<String> waiting, List<String> stuck, List<String> unreachable) {
+    public record Report(
+            long rows, List<String> waiting, List<String> stuck, List<String> unreachable, boolean leftOutOfReach) {
         @JsonIgnore
         public boolean isComplete() {
             return waiting.isEmpty() && stuck.isEmpty();
@@ -133,7 +135,8 @@ public final class Purge {
                             report.rows(),
                             report.waiting(),
                             List.of("every round fails: " + e.getMessage()),
-                            report.unreachable());
+                            report.unreachable(),
+                            report.leftOutOfReach());
                 }
             }
         }

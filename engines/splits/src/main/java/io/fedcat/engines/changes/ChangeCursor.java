@@ -9,9 +9,11 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.dead.DeadSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * How far a job has read a table. The rows that came later are those whose origins lie beyond its ends.
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  * @param formerSources how many logs and row stores had been detached
  * @param firstToken files with a lower token hold no later row
  * @param salvage see {@link io.fedcat.engines.splits.SalvageNote#tagOf}
+ * @param dead how many of the origins that are not later than this were dead
  */
 public record ChangeCursor(
         CatalogId catalogId,
@@ -33,8 +36,9 @@ public record ChangeCursor(
         long written,
         long resetAt,
         long firstToken,
-        @Omittable long salvage) {
-    static ChangeCursor at(Table table, long version, RowCounts counts, long firstToken, long salvage) {
+        @Omittable long salvage,
+        @Omittable long dead) {
+    static ChangeCursor at(Table table, long version, RowCounts counts, long firstToken, long salvage, DeadSet dead) {
         Map<String, LaneVector> ends = new TreeMap<>();
         Map<String, Long> attachedIn = new TreeMap<>();
         for (Source source : table.sources()) {
@@ -59,7 +63,33 @@ public record ChangeCursor(
                 edits.written(),
                 edits.resetAt(),
                 firstToken,
-                salvage);
+                salvage,
+                deadBelow(ends, edits.written(), dead));
+    }
+
+    /** Whether rows that are not later than this have died since. The dead only grow, so their number tells. */
+    boolean hasLostRows(DeadSet now, ChangeCursor later) {
+        Map<String, LaneVector> all = new TreeMap<>(ends);
+        later.ends.keySet().forEach(source -> all.putIfAbsent(source, LaneVector.EMPTY));
+        return deadBelow(all, written, now) > dead;
+    }
+
+    private static long deadBelow(Map<String, LaneVector> ends, long written, DeadSet dead) {
+        return dead.size()
+                - deadFrom(dead, Edits.SOURCE, lane -> written)
+                - ends.entrySet().stream()
+                        .mapToLong(end -> deadFrom(
+                                dead,
+                                end.getKey(),
+                                lane -> lane < end.getValue().size()
+                                        ? end.getValue().get(lane)
+                                        : 0))
+                        .sum();
+    }
+
+    private static long deadFrom(DeadSet dead, String source, IntToLongFunction first) {
+        return dead.renamed(source, lane -> Long.MAX_VALUE, source).size()
+                - dead.renamed(source, first, source).size();
     }
 
     /** Says why origins cannot tell what has changed from here to there, if they cannot. */

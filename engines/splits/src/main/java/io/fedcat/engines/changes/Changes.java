@@ -67,7 +67,13 @@ public final class Changes implements AutoCloseable {
             Cut cut = held.get(0).cut();
             RowCounts counts = await(client.rowCounts(name));
             this.table = cut.table(name);
-            this.next = ChangeCursor.at(table, cut.version(), counts, firstToken, salvage);
+            this.next = ChangeCursor.at(
+                    table,
+                    cut.version(),
+                    counts,
+                    firstToken,
+                    salvage,
+                    stores.deadRows().of(table));
             this.corrected = since != null && counts.correctedAt() > since.version();
             Optional.ofNullable(since)
                     .flatMap(cursor -> cursor.obstacleTo(next, counts))
@@ -105,6 +111,11 @@ public final class Changes implements AutoCloseable {
     /** Whether a correction may have changed or deleted, in its row store, a row that an earlier run got. Such a change is in neither list. */
     public boolean mayLackCorrections() {
         return corrected;
+    }
+
+    /** Whether edits have deleted or updated rows that had entered the table by the last run. It needs no retained version. */
+    public boolean hasDeletes() {
+        return since != null && since.hasLostRows(stores.deadRows().of(table), next);
     }
 
     /** The rows that have entered the table and are still in it, with the new versions of those that edits have updated. */
