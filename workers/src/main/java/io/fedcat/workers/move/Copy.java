@@ -11,6 +11,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.MovingFile;
+import io.fedcat.stores.cache.MovingPiece;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
@@ -104,7 +105,7 @@ final class Copy {
         turn.report(Step.COPYING, 0, plan.files().size() + " cached files");
 
         return plan.files().stream()
-                .map(piece -> new MovingFile(stores, table, piece))
+                .<MovingFile>map(piece -> new MovingPiece(stores, table, piece))
                 .toList();
     }
 

@@ -92,7 +92,9 @@ public final class CoverExtension {
     private void requireNoRevival(Source log, List<Cover.Piece> pieces) {
         if (earlier.edits().resetAt() != later.edits().resetAt()
                 && !pieces.stream()
-                        .allMatch(piece -> piece.file().omissions().areDeadIn(stores, later, log, piece.ranges()))) {
+                        .allMatch(piece -> piece.file()
+                                .omissions()
+                                .areDeadIn(() -> stores.deadRows().of(later), log, piece.ranges()))) {
             throw new StoreException(
                     "expected the records that cached files of '%s' omit to be dead".formatted(log.name()));
         }

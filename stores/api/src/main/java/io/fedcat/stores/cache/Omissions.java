@@ -5,13 +5,12 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The records of a log that a cached file's writer passed over, since it could not decode them. They are live in an earlier cut, and in all
@@ -64,14 +63,12 @@ public record Omissions(boolean known, DeadSet records) {
         return !known && rows == positions ? NONE : this;
     }
 
-    /** Whether the cut shows none of them in these ranges. */
-    boolean areDeadIn(Stores stores, Table table, Source source, List<LaneRange> ranges) {
+    /** Whether the cut shows none of them in these ranges. It asks for the cut's dead rows only if it must. */
+    boolean areDeadIn(Supplier<DeadSet> dead, Source source, List<LaneRange> ranges) {
         return source.kind() != SourceKind.LOG
                 || (known
                         && (records.isEmpty()
-                                || records.minus(stores.deadRows().of(table))
-                                        .within(ranges)
-                                        .isEmpty()));
+                                || records.minus(dead.get()).within(ranges).isEmpty()));
     }
 
     ByteWriter write(ByteWriter out) {

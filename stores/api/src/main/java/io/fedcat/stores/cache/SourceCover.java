@@ -50,7 +50,10 @@ record SourceCover(Source source, List<Use> uses, Patches patches, List<LaneRang
     /** Prefers whole files to parts of files, and large files to small ones. */
     static SourceCover choose(TableCache cache, Table table, Source source, Source home, Collection<Chunk> chunks) {
         List<Use> candidates = sameSchema(table, source, home, chunks).stream()
-                .filter(use -> use.chunk().file().omissions().areDeadIn(cache.stores(), table, source, use.ranges()))
+                .filter(use -> use.chunk()
+                        .file()
+                        .omissions()
+                        .areDeadIn(() -> cache.stores().deadRows().of(table), source, use.ranges()))
                 .toList();
         // A published record never changes. Only a restore could publish its position again, and that empties the
         // cache.

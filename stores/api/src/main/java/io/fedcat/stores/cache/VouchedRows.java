@@ -59,7 +59,7 @@ final class VouchedRows {
     boolean bearOut(Voucher voucher, CacheDirectory.Selection wanted) {
         List<Chunk> chunk = chunkOf(new CacheDirectory.Signed(wanted.file(), voucher), new HashMap<>()).stream()
                 .toList();
-        return voucher.omissions().areDeadIn(stores, table, source, wanted.ranges())
+        return voucher.omissions().areDeadIn(() -> stores.deadRows().of(table), source, wanted.ranges())
                 && SourceCover.sameSchema(table, source, TableCache.requireHome(table), chunk).stream()
                         .anyMatch(use -> includes(use, wanted));
     }
