@@ -1018,6 +1018,7 @@ components:
         order_by: {type: array, maxItems: 4, items: {type: integer}, description: "The ids of the columns that tell a record's order."}
         format: {enum: [plain, debezium]}
         remember_deletes: {type: integer, description: How many of the latest deletes a replay cannot undo.}
+        nulls: {enum: [kept, no_defaults]}
     Column:
       type: object
       required: [id, name, type, key]
@@ -1389,6 +1390,7 @@ components:
         order_by: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/Identifier"}}
         format: {enum: [plain, debezium], default: plain}
         remember_deletes: {type: integer, minimum: 0, maximum: 20000000, description: Left out for a million.}
+        nulls: {enum: [kept, no_defaults], description: "For Debezium: its converter keeps nulls, or the source has no default that could stand for one. It needs format level 18."}
     ColumnSpec:
       type: object
       required: [name, type]

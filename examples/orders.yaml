@@ -1,6 +1,6 @@
 # A keyed table that follows Debezium's changes of a PostgreSQL table. See docs/keyed-tables.md.
 table: shop.orders
-upsert: {format: debezium, order_by: [lsn]}
+upsert: {format: debezium, order_by: [lsn], nulls: kept}  # Only with the guide's settings for the connector.
 columns:
   - {name: id, type: long, key: true}
   - {name: status, type: string}

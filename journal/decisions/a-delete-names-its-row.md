@@ -29,4 +29,4 @@ A key seems deferrable if the insert or the delete is half of a change of key, o
 ## What no rule can decide
 
 Two sources send the same records: a row `(1, a)`, and then one transaction's insert and delete of `(1, b)`. One has a deferrable key and still has `(1, a)`. The other deleted `(1, a)` while the connector was away.
-So the last two lines cannot be right for both, and their delete is kept where the user sees it. We first meant to keep the earlier row in both. That leaves a stale row in the far more usual table, whose key is not deferrable.
+So the last two lines cannot be right for both, and their delete [stops its lane](a-doubt-stops-its-lane.md). We first meant to keep the earlier row in both. That leaves a stale row in the far more usual table, whose key is not deferrable.

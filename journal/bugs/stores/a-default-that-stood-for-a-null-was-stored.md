@@ -1,6 +1,6 @@
 # A default that stood for a null was stored
 
-Date: 2027-01-09. Area: stores. Status: open. Ids: keyed/83, keyed/84.
+Date: 2027-01-09. Area: stores. Status: fixed. Ids: keyed/83, keyed/84.
 
 Found by an independent test of keyed tables, on the real Debezium.
 
@@ -18,3 +18,5 @@ A snapshot's row remains open, and no reader can mend it. We ran Debezium 3.7.1 
 
 **The health** names the setting at the first streamed change that shows it, if its schema gives one of the table's columns a default. No lane stops for that. It lasts until a change shows the right setting, or the pool restarts and waits for the next change.
 The test is `DebeziumRecordsIT.theHealthNamesAConverterThatHidesNullsBeforeAChangeHoldsADefault`, and both settings were run on the real connector.
+
+What was left open here [is fixed since](../workers/a-snapshots-null-was-published-as-its-default.md).

@@ -1,6 +1,6 @@
 # A truncation left a completed row of its own order
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/71, keyed/48.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/71, keyed/48.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -18,3 +18,5 @@ A mark for each completed row was rejected, since those would push rarer marks o
 **Cost.** Such a truncation reads the log back to its transaction's beginning, or all that it holds if a statement gave a row that very order.
 
 **Open** as `keyed/48`: the row whose record the log no longer has. The rejected mark has not been tried in code.
+
+What was left open here [is fixed since](a-guess-about-a-debezium-delete-lost-rows.md).

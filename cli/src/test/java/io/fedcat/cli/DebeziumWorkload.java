@@ -101,11 +101,14 @@ abstract class DebeziumWorkload extends OnKafkaConnect {
                     "CREATE TABLE orders (id bigint PRIMARY KEY DEFERRABLE, status text DEFAULT 'new', total numeric(12,2), %s)"
                             .formatted(ofEach(column -> column.name + " " + column.sourceType)));
             fill(db);
+            // The snapshot's null proves its defaults.
+            execute(db, "UPDATE orders SET status = CASE WHEN id < 30 THEN 'new' END WHERE id % 10 = 3");
             ProcessBuilder connect = connector(postgres, settings);
             Process debezium = start(connect);
             FedcatProcess pool = startPool();
             try {
                 awaitEqual(db, stores);
+                run("table upsert shop.orders --nulls kept").text();
                 run("sql", "UPDATE shop.orders SET status = status WHERE id % 2 = 0")
                         .text();
                 change(db);

@@ -170,10 +170,11 @@ abstract class OnKafkaConnect extends OnOneNode {
         return client.cut(TableName.parse(name)).join().table();
     }
 
-    /** The guide's example, on a topic of three partitions. */
+    /** The guide's example, on a topic of three partitions. It does not vouch for the converter. */
     static void createOrders() throws IOException {
         String definition = Files.readString(Path.of("..", "examples", "orders.yaml"))
                 .replace("shop/orders/log", kafka.createTopic("shop.public.orders", 3, Map.of("retention.ms", "-1")))
+                .replace(", nulls: kept", "")
                 .replace("lanes: 1", "lanes: 3")
                 .replace("10s", "1s");
         run(

@@ -129,25 +129,6 @@ class DebeziumRecordsIT extends KeyedTables {
         }
     }
 
-    /** All have one order, as those of one transaction have by its time. */
-    @Test
-    void aTruncationTakesTheEarlierRowsOfItsOwnOrderFromOtherLanes() {
-        UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");
-        append(1, List.of(tied.apply(change("c", 21, "'id':1,'status':'published'"))));
-        send();
-        append(1, List.of(tied.apply(change("c", 22, "'id':2,'status':'late'"))));
-        send(tied.apply(change("t", 25, "")));
-        append(
-                1,
-                Stream.of(change("c", 23, "'id':3,'status':'later'"), change("c", 26, "'id':4,'status':'new'"))
-                        .map(tied)
-                        .toList());
-        send();
-        assertThat(rows()).containsExactly("4:new");
-        send(tied.apply(change("t", 25, "")));
-        assertThat(rows()).containsExactly("4:new");
-    }
-
     @Test
     void aNullForAShortArrayIsNotBelievedIfTheSourcesRowIsWide() {
         add("marks", "list<double>");
@@ -249,6 +230,8 @@ class DebeziumRecordsIT extends KeyedTables {
                 change("d", 13, "'id':2,'status':''"),
                 change("c", 14, "'id':3,'status':'brief'"),
                 withSchema("'default':'new'", change("d", 15, "'id':3,'status':'new'")));
+        assertThat(rows()).contains("2:missed", "3:missed");
+        acceptDoubts();
         assertThat(rows()).isEmpty();
         assertThat(table().edits().setAside())
                 .as("the whole delete, which a deferrable key would send too")
@@ -265,6 +248,7 @@ class DebeziumRecordsIT extends KeyedTables {
                     change("c", 10, "'id':2,'status':'a'"),
                     change("d", 11, "'id':2,'status':'a'"),
                     change("c", 11, "'id':3,'status':'a'"));
+            acceptTheOnlyDoubt();
             assertThat(rows()).containsExactly("2:b", "3:a");
         }
         assertVerified();
@@ -283,6 +267,7 @@ class DebeziumRecordsIT extends KeyedTables {
             send(change("d", 10, "'id':1,'status':'a'"), change("c", 10, "'id':2,'status':'a'"));
             publisher.close();
             send(change("d", 11, "'id':2,'status':'a'"), change("c", 11, "'id':3,'status':'a'"));
+            acceptTheOnlyDoubt();
             assertThat(rows()).containsExactly("2:b", "3:a");
         }
         assertVerified();
@@ -355,6 +340,7 @@ class DebeziumRecordsIT extends KeyedTables {
                     "{\"record_timestamp()\":1,"
                             + change("d", 10 * id + 1, "'status':'new','id':" + id)
                                     .substring(1));
+            acceptDoubts();
 
             assertThat(rows()).isEmpty();
             assertThat(table().edits().setAside())
@@ -370,6 +356,7 @@ class DebeziumRecordsIT extends KeyedTables {
         sql("INSERT INTO @ (id, status) VALUES (1, 'own')");
         sql("UPDATE @ SET status = 'mended'");
         send(oneByOne, change("c", 10, "'id':1,'status':'paid'"), change("d", 11, "'id':1,'status':'new'"));
+        acceptDoubts();
         assertThat(rows()).containsExactly("2:mended");
     }
 
@@ -384,6 +371,7 @@ class DebeziumRecordsIT extends KeyedTables {
                     "{\"record_timestamp()\":1,"
                             + change("d", 10 * id + 1, "'status':'old','note':'n','id':" + id)
                                     .substring(1));
+            acceptDoubts();
         }
         assertThat(rows()).containsExactly("1:new", "2:new", "3:new");
     }
@@ -406,7 +394,9 @@ class DebeziumRecordsIT extends KeyedTables {
         alter(new SchemaEdit.Remap("sent", "log", "ts_ms"));
         AtomicInteger clock = new AtomicInteger();
         BiFunction<Integer, String, String> changed = (lsn, fields) -> change("u", lsn, "'version':1," + fields)
-                .replace("\"lsn\"", "\"ts_ms\":%s,\"lsn\"".formatted(lsn / 10))
+                .replace(
+                        "\"lsn\"",
+                        "\"ts_ms\":%s,\"%s\"".formatted(lsn / 10, order.equals("source.lsn") ? "lsn" : "pos"))
                 .replace("\"op\"", "\"ts_ms\":%s,\"op\"".formatted(clock.incrementAndGet()));
         Runnable beforeTheDrop = () -> send(
                 true,
@@ -433,7 +423,7 @@ class DebeziumRecordsIT extends KeyedTables {
     void aSnapshotOrABackfillFillsAColumnThatWasAddedAfterADrop() {
         alter(new SchemaEdit.Remap("seq", "log", "after.version"));
         BiFunction<Integer, String, String> at =
-                (time, change) -> change.replace("\"lsn\"", "\"ts_ms\":%s,\"lsn\"".formatted(time));
+                (time, change) -> change.replace("\"lsn\"", "\"ts_ms\":%s,\"pos\"".formatted(time));
         send(IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> at.apply(100, change("c", 50 + id, "'version':1,'id':" + id)))
                 .toArray(String[]::new));
@@ -456,25 +446,6 @@ class DebeziumRecordsIT extends KeyedTables {
         append(1, List.of(change("t", 15, "")));
         send();
         send(change("d", 22, "'id':1,'status':'new'"), change("c", 22, "'id':2,'status':'new'"));
-        assertThat(rows()).containsExactly("2:new");
-        assertThat(table().edits().setAside()).isZero();
-    }
-
-    @Test
-    void aTruncationTakesTheCompletedRowsThatCameBeforeItInItsOwnOrder() {
-        UnaryOperator<String> tied = record -> record.replaceFirst("\"lsn\":\\d+", "\"lsn\":20");
-        send(
-                tied.apply(change("c", 21, "'id':1,'status':'long'")),
-                tied.apply(change("u", 22, "'id':1,'status':" + LEFT_OUT)));
-        append(
-                1,
-                Stream.of(change("c", 26, "'id':2,'status':'new'"), change("u", 27, "'id':2,'status':" + LEFT_OUT))
-                        .map(tied)
-                        .toList());
-        send(IntStream.range(100, 1600)
-                .mapToObj(id -> tied.apply(change("c", 23, "'id':" + id)))
-                .toArray(String[]::new));
-        send(tied.apply(change("t", 25, "")));
         assertThat(rows()).containsExactly("2:new");
         assertThat(table().edits().setAside()).isZero();
     }
@@ -575,6 +546,13 @@ class DebeziumRecordsIT extends KeyedTables {
         assertThat(query("SELECT concat(id, status, seq, kind) FROM @")).containsExactly("1a10c");
     }
 
+    /** A replay must raise none. */
+    private void acceptTheOnlyDoubt() {
+        if (table().edits().setAside() == 0) {
+            acceptDoubts();
+        }
+    }
+
     private void add(String column, String type) {
         alter(new SchemaEdit.Add(column, ColumnType.parse(type)));
     }
@@ -597,7 +575,7 @@ class DebeziumRecordsIT extends KeyedTables {
                 "\"before\":null", "'before':{%s}".formatted(fields).replace('\'', '"'));
     }
 
-    private static String withSchema(String ofStatus, String change) {
+    static String withSchema(String ofStatus, String change) {
         return """
                 {'schema': {'fields': [
                   {'field': 'before', 'fields': [{'field': 'status', %1$s}]}, {'field': 'after', 'fields': [{'field': 'status', %1$s}]},
@@ -605,7 +583,7 @@ class DebeziumRecordsIT extends KeyedTables {
     }
 
     /** Each ten positions are one transaction. */
-    private static String change(String op, int lsn, String fields) {
+    static String change(String op, int lsn, String fields) {
         String row = op.equals("t") ? null : "{" + fields + "}";
         return "{'before':%s,'after':%s,'source':{'sequence':'[\\'%s\\',\\'%4$s\\']','lsn':%4$s},'op':'%5$s'}"
                 .formatted(op.equals("d") ? row : null, op.equals("d") ? null : row, lsn / 10 * 10, lsn, op)

@@ -58,11 +58,11 @@ class DeferredKeysIT extends KeyedTables {
                                 .flatMap(history -> history.steps.get(now).stream())
                                 .toList());
                 if ((publishes >> step & 1) == 1) {
-                    send();
+                    publishAll();
                     moveAndFold();
                 }
             }
-            send();
+            publishAll();
             Map<Integer, List<String>> shown = rows().stream()
                     .collect(Collectors.groupingBy(row -> Integer.parseInt(row.split(":", 2)[0]) / KEYS));
             for (int number = 0; number < HISTORIES; number++) {
@@ -102,6 +102,7 @@ class DeferredKeysIT extends KeyedTables {
         assertThat(purge.round().waiting()).anyMatch(what -> what.contains("may still give back"));
 
         send(recordOf("d", 11, passing, null, "newkey"), recordOf("c", 11, null, new SourceRow(3, "a"), "oldkey"));
+        acceptDoubts();
         assertThat(rows()).containsExactly("2:b", "3:a");
         moveAndFold();
         assertThat(purge.round().waiting()).noneMatch(what -> what.contains("may still give back"));
@@ -170,6 +171,14 @@ class DeferredKeysIT extends KeyedTables {
                             .sum())
                     .as("once later transactions have come")
                     .isLessThanOrEqualTo(2L * count);
+        }
+    }
+
+    /** A row that passes through a taken key is in doubt until the key has proved to be deferrable. */
+    private void publishAll() {
+        send();
+        if (publisher.obstacle().isPresent()) {
+            acceptDoubts();
         }
     }
 

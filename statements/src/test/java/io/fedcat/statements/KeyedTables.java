@@ -29,6 +29,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.Segmenting;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.bad.Sweep;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
@@ -180,6 +181,15 @@ abstract class KeyedTables {
 
     void setAsideBadRecords() {
         save(new SetBadRecords(TABLE, table().schema().id(), "log", BadRecords.SET_ASIDE));
+    }
+
+    /** Takes the step that a stopped lane names, and publishes. */
+    void acceptDoubts() {
+        assertThat(publisher.obstacle().orElseThrow()).contains("is in doubt", "bad-records port.loads --set-aside");
+        Sweep.run(context());
+        publisher.close();
+        send();
+        assertThat(publisher.obstacle()).isEmpty();
     }
 
     void turnOff() {

@@ -77,13 +77,14 @@ final class TableText {
             return "";
         }
         String order = table.schema().orderColumns().stream().map(Column::name).collect(joining(", "));
-        return "\n\nEach key has one row. Records are of the format %s, and %s."
+        return "\n\nEach key has one row. Records are of the format %s, and %s.%s"
                 .formatted(
                         upsert.format(),
                         order.isEmpty()
                                 ? "the later one wins"
                                 : "ordered by %s. The last %s deletes are remembered"
-                                        .formatted(order, upsert.rememberDeletes()));
+                                        .formatted(order, upsert.rememberDeletes()),
+                        upsert.nulls() == null ? "" : " Nulls: %s.".formatted(upsert.nulls()));
     }
 
     /** A paragraph on how the files' rows are arranged, or nothing. */

@@ -49,6 +49,13 @@ final class UpsertOptions {
             description = "How many of the latest deletes a replay cannot undo. Default: a million.")
     int rememberDeletes;
 
+    @Option(
+            names = "--nulls",
+            paramLabel = "kept|no_defaults",
+            description =
+                    "Debezium's converter keeps nulls, or no column of the source that can be null has a default.")
+    Upsert.@Nullable Nulls nulls;
+
     @Option(names = "--drop-duplicates", description = "Delete the rows that are not their key's latest.")
     boolean dropsDuplicates;
 
@@ -63,7 +70,12 @@ final class UpsertOptions {
     Result apply(WorkerContext context, Consumer<String> warn) {
         TableName name = context.table();
         if (off) {
-            if (debezium != null || dropsDuplicates || rememberDeletes != 0 || dropsOrder || !orderBy.isEmpty()) {
+            if (debezium != null
+                    || nulls != null
+                    || dropsDuplicates
+                    || rememberDeletes != 0
+                    || dropsOrder
+                    || !orderBy.isEmpty()) {
                 throw ExitCode.USAGE.failure("expected --off alone, or with --forget-deletes; found other options too");
             }
             Rekeying.turnOff(context, forgetsDeletes);
@@ -98,6 +110,7 @@ final class UpsertOptions {
                         ? schema.orderColumns().stream().map(Column::name).toList()
                         : orderBy,
                 isDebezium ? Upsert.Format.DEBEZIUM : null,
-                rememberDeletes == 0 && present != null ? present.rememberDeletes() : rememberDeletes);
+                rememberDeletes == 0 && present != null ? present.rememberDeletes() : rememberDeletes,
+                nulls == null && isDebezium && present != null ? present.nulls() : nulls);
     }
 }

@@ -7,6 +7,7 @@ import io.fedcat.cli.support.Text;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.RawRecord;
@@ -67,6 +68,10 @@ public final class BadRecordsCommand extends StoreCommand {
             print(
                     Map.of("set_aside", found),
                     "Set %s aside. Publishers will do so with later ones.".formatted(Text.count(found, "bad record")));
+            if (now().schema().recordFormat() == Upsert.Format.DEBEZIUM) {
+                err().println(
+                                "Once the waiting records are published, run this command without --set-aside, and have the source send the listed keys' rows again.");
+            }
         }
         if (moveTo != null) {
             move(context, moveTo);

@@ -42,13 +42,12 @@ public record CreateTable(
 
     @Override
     public FormatLevel level() {
-        if (!partitionBy.isEmpty() || !sortBy.isEmpty()) {
-            return FormatLevel.LEVEL_13;
-        }
+        FormatLevel ofKeys = upsert == null ? FormatLevel.OLDEST : upsert.level();
+        FormatLevel ofLayout = partitionBy.isEmpty() && sortBy.isEmpty() ? FormatLevel.OLDEST : FormatLevel.LEVEL_13;
         return Stream.concat(
                         sources.stream().map(SourceSpec::level),
                         columns.stream().map(column -> column.type().level()))
-                .reduce(upsert == null ? FormatLevel.OLDEST : FormatLevel.LEVEL_12, FormatLevel::max);
+                .reduce(ofKeys.max(ofLayout), FormatLevel::max);
     }
 
     @Override

@@ -21,6 +21,6 @@ public record SetUpsert(
         @Omittable LaneVector end) implements Change {
     @Override
     public FormatLevel level() {
-        return FormatLevel.LEVEL_12;
+        return upsert == null ? FormatLevel.LEVEL_12 : upsert.level();
     }
 }

@@ -1,10 +1,13 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.schema.Upsert.Format;
+import io.fedcat.model.schema.Upsert.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param orderBy the names of columns
  * @param format absent for plain
  * @param rememberDeletes 0 for a million
+ * @param nulls only for Debezium's format
  */
 public record UpsertSpec(
         @Omittable List<String> orderBy,
         @Omittable @Nullable Format format,
-        @Omittable int rememberDeletes) {
+        @Omittable int rememberDeletes,
+        @Omittable @Nullable Nulls nulls) {
     public static final int USUALLY_REMEMBERED = 1_000_000;
 
     public UpsertSpec {
@@ -26,6 +31,17 @@ public record UpsertSpec(
         orderBy = List.copyOf(orderBy);
         orderBy.forEach(column -> Limits.identifier("a column name", column));
         Limits.between("remember_deletes", rememberDeletes, 0, Upsert.MOST_REMEMBERED_DELETES);
+        if (nulls != null && format != Format.DEBEZIUM) {
+            throw ErrorCode.MALFORMED.exception("expected 'nulls' only beside 'format: debezium'; found it without");
+        }
+    }
+
+    public UpsertSpec(List<String> orderBy, @Nullable Format format, int rememberDeletes) {
+        this(orderBy, format, rememberDeletes, null);
+    }
+
+    public FormatLevel level() {
+        return nulls == null ? FormatLevel.LEVEL_12 : FormatLevel.LEVEL_18;
     }
 
     /** @throws io.fedcat.model.error.CatalogException if it names a column that the schema lacks */
@@ -33,6 +49,7 @@ public record UpsertSpec(
         return new Upsert(
                 orderBy.stream().map(name -> schema.column(name).id()).toList(),
                 format == null ? Format.PLAIN : format,
-                rememberDeletes == 0 ? USUALLY_REMEMBERED : rememberDeletes);
+                rememberDeletes == 0 ? USUALLY_REMEMBERED : rememberDeletes,
+                nulls);
     }
 }

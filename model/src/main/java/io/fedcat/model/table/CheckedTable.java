@@ -47,6 +47,9 @@ public final class CheckedTable {
         Upsert upsert = schema.upsert();
         if (upsert != null) {
             sum = add(add(sum, upsert.orderBy().hashCode()), upsert.rememberDeletes());
+            sum = upsert.nulls() == null
+                    ? sum
+                    : add(sum, upsert.nulls().toString().hashCode());
         }
         RowLayout layout = schema.layout();
         return layout == null ? sum : add(sum, layout.hashCode());

@@ -5,6 +5,7 @@ import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.schema.Upsert;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,6 +45,10 @@ public record Table(
 
     /** The level that a client must support, or it would misread this table. An earlier one would show dead rows, or nulls for a {@link LogField}. */
     public FormatLevel level() {
+        Upsert upsert = schema.upsert();
+        if (upsert != null && upsert.nulls() != null) {
+            return FormatLevel.LEVEL_18;
+        }
         if (schema.layout() != null) {
             return FormatLevel.LEVEL_13;
         }

@@ -16,10 +16,11 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
+import io.fedcat.workers.keyed.RecordsInDoubt;
 import io.fedcat.workers.turn.TableClient;
 import java.util.List;
 
-/** Makes a table's logs set bad records aside from now on, and sets aside those that they have published already. */
+/** Makes a table's logs set bad records aside from now on, and sets aside those that they have published already. It lets the waiting {@link RecordsInDoubt} go too. */
 public final class Sweep {
     private Sweep() {}
 
@@ -35,6 +36,7 @@ public final class Sweep {
                 }
                 try (EditTurn turn = EditTurn.await(context, catalog.table())) {
                     found += sweep(context.stores(), turn, log.name());
+                    RecordsInDoubt.accept(context, turn, log.name());
                 }
             }
         }

@@ -6,8 +6,6 @@ import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
 import io.fedcat.stores.key.Version;
-import io.fedcat.stores.row.Origin;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -18,6 +16,10 @@ import java.util.function.LongPredicate;
  * row that it means, so those decide. See journal/decisions/a-delete-names-its-row.md.
  */
 final class DoubledKeys {
+    private static final String PERHAPS_THE_OTHER_ROW =
+            "expected to tell what a delete leaves of a key that its transaction inserted while the table had a row; found that the source may have had that row too, under a deferrable key, or not."
+                    + " If it is set aside, have the source send that key's row again, or delete the row that the source lacks";
+
     /** These stand for the values of a displaced row that a statement wrote: any, and one that no record gave its order. */
     private static final long OF_A_STATEMENT = 1;
 
@@ -45,9 +47,16 @@ final class DoubledKeys {
     private final KeyMoves moves;
     private final DisplacedRows displaced;
     private final HeldRows held;
-    private final List<Origin> inDoubt = new ArrayList<>();
+    private final RecordsInDoubt doubts;
 
-    DoubledKeys(KeyStates states, Fingerprints values, KeyMoves moves, DisplacedRows displaced, HeldRows held) {
+    DoubledKeys(
+            KeyStates states,
+            Fingerprints values,
+            KeyMoves moves,
+            DisplacedRows displaced,
+            HeldRows held,
+            RecordsInDoubt doubts) {
+        this.doubts = doubts;
         this.held = held;
         this.displaced = displaced;
         this.states = states;
@@ -154,8 +163,8 @@ final class DoubledKeys {
                 : judge(key, delete, transaction, row, others);
         boolean isRestored = verdict.left == Left.THE_EARLIER
                 && others.restore(row, delete.origin(), wasDisplaced(key, transaction));
-        if (verdict.isInDoubt) {
-            inDoubt.add(delete.origin());
+        if (verdict.isInDoubt || (verdict.left == Left.THE_EARLIER && !isRestored)) {
+            doubts.add(delete.origin(), PERHAPS_THE_OTHER_ROW);
         }
         if (verdict.left == Left.NO_ROW) {
             others.clear();
@@ -174,11 +183,6 @@ final class DoubledKeys {
             states.bury(key, new Grave(Grave.Kind.CLOSED, delete.order()));
         }
         return true;
-    }
-
-    /** The deletes after which the source may have another row than the table, or none. */
-    List<Origin> inDoubt() {
-        return inDoubt;
     }
 
     private Verdict judge(Key key, Version delete, Order transaction, Version row, DisplacedRows.Rows others) {
@@ -201,7 +205,7 @@ final class DoubledKeys {
         }
         if (named.values() == values.ofRow(row.origin())) {
             if (seemsDeferred) {
-                return new Verdict(wasEdited ? Left.THE_LATER : Left.THE_EARLIER, true);
+                return new Verdict(wasEdited ? Left.THE_LATER : Left.THE_EARLIER, wasEdited || !isDeferrable);
             }
             return mayBeOnlyTheTables
                     ? new Verdict(Left.NO_ROW, false)

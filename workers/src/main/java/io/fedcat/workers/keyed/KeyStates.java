@@ -137,8 +137,12 @@ final class KeyStates {
 
     /** A table without an order has no room for one in its graves, so two marks hold the number in place of their lanes. */
     void markWithNumber(Key marked, long number) {
-        bury(marked, new Grave(Grave.Kind.MARK, Order.NONE, (int) (number % BASE)));
-        bury(Mark.UPPER_DIGITS.of(marked), new Grave(Grave.Kind.MARK, Order.NONE, (int)
+        asMarks(marked, number, this::bury);
+    }
+
+    static void asMarks(Key marked, long number, BiConsumer<Key, Grave> action) {
+        action.accept(marked, new Grave(Grave.Kind.MARK, Order.NONE, (int) (number % BASE)));
+        action.accept(Mark.UPPER_DIGITS.of(marked), new Grave(Grave.Kind.MARK, Order.NONE, (int)
                 Math.min(number / BASE, BASE - 1)));
     }
 

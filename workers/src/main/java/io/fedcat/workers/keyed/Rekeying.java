@@ -62,7 +62,7 @@ public final class Rekeying {
     /** @param warn is told what could not be decided, once the table is keyed */
     public static long apply(WorkerContext context, UpsertSpec upsert, Set<Loss> accepted, Consumer<String> warn) {
         TableClient catalog = new TableClient(context);
-        catalog.level().require(FormatLevel.LEVEL_12, "a keyed table");
+        catalog.level().require(upsert.level(), upsert.nulls() == null ? "a keyed table" : "--nulls");
         Table first = keyed(catalog.table(), upsert);
         Optional<String> log = first.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)

@@ -42,10 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class Resolution {
     private static final String PERHAPS_A_REPLAY =
             "expected an order above all that its key has had; found a null, a delete's, one below a truncation or one that a statement has lowered, so it may be a replay. If it is new, send it again with a higher order";
-    private static final String PERHAPS_THE_OTHER_ROW =
-            "expected to tell what a delete leaves of a key that its transaction inserted while the table had a row; found that the source may have had that row too, under a deferrable key, or not. Compare the key with the source's";
-    private static final String PERHAPS_AN_EARLIER_ROW =
-            "expected to tell which rows of a truncation's own order came before it; found that the log no longer has all their records. It was applied to the others. Compare the rows of that order with the source's";
+    private static final String NOT_BY_LSN =
+            "has source.lsn, and %1$s is not ordered by that alone. No other order tells PostgreSQL's transactions apart. Unless a column has it, run"
+                    + " 'fedcat schema add-column %1$s lsn long' and 'fedcat schema remap-column %1$s lsn %2$s source.lsn'."
+                    + " Then run 'fedcat table upsert %1$s --order-by lsn --forget-deletes'";
     private static final String PERHAPS_OVERTAKEN =
             "expected to tell whether a later record of its key was published while its lane was damaged; found that more were than the table remembers. If it is its key's latest, send it again";
     private static final String NAMES_NO_KEY =
@@ -69,6 +69,8 @@ public final class Resolution {
     private final DoubledKeys doubled;
     private final Completions completions;
     private final Repeats repeats;
+    private final RecordsInDoubt doubts;
+    private final Defaults defaults;
 
     /** The records that count as if they did not fit, with the reasons. */
     private final Map<Origin, String> refused;
@@ -85,7 +87,8 @@ public final class Resolution {
             Map<Origin, String> refused,
             Fingerprints values,
             KeyMoves moves,
-            Map<Integer, Long> unreadBelow) {
+            Map<Integer, Long> unreadBelow,
+            boolean acceptsDoubts) {
         Schema schema = round.table().schema();
         this.round = round;
         this.format = round.format();
@@ -97,11 +100,13 @@ public final class Resolution {
         this.arrivals = new Arrivals(schema, round.log().name());
         this.passed = new PassedRecords(round, states, unreadBelow);
         this.values = values;
-        this.truncations = new Truncations(round, states);
+        this.doubts = new RecordsInDoubt(round, states, acceptsDoubts);
+        this.defaults = new Defaults(round, states);
+        this.truncations = new Truncations(round, states, doubts);
         this.completions = new Completions(round, states, moves);
         this.held = new HeldRows(states, round.log().lanes().count());
         this.displaced = new DisplacedRows(round.log().name(), states, values, completions, held);
-        this.doubled = new DoubledKeys(states, values, moves, displaced, held);
+        this.doubled = new DoubledKeys(states, values, moves, displaced, held, doubts);
         this.repeats = new Repeats(round, index, states, completions);
     }
 
@@ -113,6 +118,16 @@ public final class Resolution {
      * @throws StoreException a {@link io.fedcat.stores.error.RecordFailure}, if a record stops its lane
      */
     public static Resolution of(ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow) {
+        return of(round, index, unreadBelow, false);
+    }
+
+    /** A salvage cannot wait, so it sets the {@link RecordsInDoubt} aside. */
+    public static Resolution ofSalvage(ChangeRound round, KeyIndex index) {
+        return of(round, index, Map.of(), true);
+    }
+
+    private static Resolution of(
+            ChangeRound round, KeyIndex index, Map<Integer, Long> unreadBelow, boolean acceptsDoubts) {
         index.follow(round.table());
         boolean completes = round.table().schema().recordFormat() == Upsert.Format.DEBEZIUM;
         Map<Origin, String> refused = new HashMap<>();
@@ -121,7 +136,7 @@ public final class Resolution {
         while (true) {
             DeadSet known = completes ? round.refusals().misfits() : DeadSet.NONE;
             Map<Integer, Queue<Misfit>> misfits = keysOf(round, known);
-            Resolution resolution = new Resolution(round, index, refused, values, moves, unreadBelow);
+            Resolution resolution = new Resolution(round, index, refused, values, moves, unreadBelow, acceptsDoubts);
             round.ranges()
                     .forEach(range -> resolution.add(range, misfits.getOrDefault(range.lane(), new ArrayDeque<>())));
             if (values.read() || (completes && round.refusals().misfits().size() > known.size())) {
@@ -234,16 +249,23 @@ public final class Resolution {
     private boolean apply(Key named, Batch decoded, Batch batch, int row) {
         ChangeOp op = format.op(decoded, row);
         Version record = keys.version(batch, row);
+        if (format.hasUnusedLsn(decoded, row)) {
+            throw new LaneStop(
+                    record.origin(),
+                    NOT_BY_LSN.formatted(round.table().name(), round.log().name()));
+        }
+        Optional<String> perhapsNull = defaults.doubtOf(decoded, row);
+        perhapsNull.ifPresent(reason -> doubts.add(record.origin(), reason));
         if (op == ChangeOp.CREATE || op == ChangeOp.UPDATE) {
             hidesNulls = Optional.of(format.hidesNulls(decoded, row));
         }
         if (op == ChangeOp.TRUNCATE) {
-            truncations.apply(record, format.placeInSource(decoded, row));
+            truncations.apply(record);
         }
         Key key = op == ChangeOp.DELETE
                 ? deletedKey(named, format.literalKey(decoded, row, keys), record.origin())
                 : named;
-        if (!op.hasKey() || refused.containsKey(record.origin())) {
+        if (!op.hasKey() || refused.containsKey(record.origin()) || (op.givesRow() && perhapsNull.isPresent())) {
             if (op.givesRow()) {
                 states.mark(Mark.MISSED.of(key), record.order());
             }
@@ -259,7 +281,7 @@ public final class Resolution {
         Version live = states.row(key);
         long sentAtMs = format.sentAtMs(decoded, row);
         Precedence.Verdict verdict = passed.judge(key, record.origin(), sentAtMs, live);
-        if (truncations.outdate(change, () -> format.placeInSource(decoded, row))) {
+        if (truncations.outdate(change)) {
             verdict = truncations.mayFollow(change) ? Precedence.Verdict.OUTDATED : Precedence.Verdict.IN_DOUBT;
         } else if (verdict == null || !goByArrival(change, Order.NONE, live)) {
             verdict =
@@ -282,6 +304,10 @@ public final class Resolution {
                 }
             }
             case WINS -> {
+                if (op.givesRow() && truncations.mayHaveTaken(record)) {
+                    states.mark(Mark.MISSED.of(key), record.order());
+                    return false;
+                }
                 arrivals.won(key, record, sentAtMs);
                 passed.won(key, record, sentAtMs);
                 if (op == ChangeOp.DELETE) {
@@ -411,8 +437,7 @@ public final class Resolution {
     private void setAside() {
         Map<Origin, String> reasons = new HashMap<>(refused);
         reasons.putAll(inDoubt);
-        doubled.inDoubt().forEach(delete -> reasons.put(delete, PERHAPS_THE_OTHER_ROW));
-        truncations.inDoubt().forEach(truncation -> reasons.put(truncation, PERHAPS_AN_EARLIER_ROW));
+        reasons.putAll(doubts.requireAccepted());
         if (!reasons.isEmpty()) {
             round.refusals().add(round, reasons);
         }

@@ -38,29 +38,6 @@ import org.jspecify.annotations.Nullable;
  * would be replaced by that one later. So its lane waits too. One thread at a time may use it.
  */
 public final class StoppedLanes implements AutoCloseable {
-    /** A lane that waits for another. */
-    public static final class Overtaking extends StoreException implements RecordFailure {
-        private final int lane;
-        private final long position;
-
-        private Overtaking(Origin record, int stopped) {
-            super("the record at position %s of lane %s has an older one of its key in lane %s, which is stopped"
-                    .formatted(record.position(), record.lane(), stopped));
-            this.lane = record.lane();
-            this.position = record.position();
-        }
-
-        @Override
-        public int lane() {
-            return lane;
-        }
-
-        @Override
-        public long position() {
-            return position;
-        }
-    }
-
     /** The unpublished records of one lane, as far as they have been read. */
     private static final class Backlog {
         final KeyMemory.Share memory = KeyMemory.OF_PUBLISHERS.reserve(0);
@@ -132,7 +109,7 @@ public final class StoppedLanes implements AutoCloseable {
                 .collect(Collectors.toMap(Map.Entry::getKey, lane -> lane.getValue().unreadBelow));
     }
 
-    /** @throws Overtaking if one of the round's records must wait */
+    /** @throws LaneStop if one of the round's records must wait */
     public void requireNoneOvertaken(ChangeRound round) {
         if (backlogs.isEmpty()) {
             return;
@@ -149,7 +126,7 @@ public final class StoppedLanes implements AutoCloseable {
                         && highest.order().isKnown()
                         && record.order().isAbove(highest.order());
                 if (!outranksAll && isOlder(backlog.sentAt.get(key), sentAtMs)) {
-                    throw new Overtaking(record.origin(), lane);
+                    throw overtaking(record.origin(), lane);
                 }
             });
             if (hasUnread && !record.order().isKnown()) {
@@ -162,7 +139,7 @@ public final class StoppedLanes implements AutoCloseable {
                     if (isOlder(
                             backlog.unreadSentAt.get(keyOf(Values.bytes(bytes))),
                             requireNonNull(unordered.get(batch.origin(row))))) {
-                        throw new Overtaking(batch.origin(row), lane);
+                        throw overtaking(batch.origin(row), lane);
                     }
                 });
             }
@@ -173,6 +150,10 @@ public final class StoppedLanes implements AutoCloseable {
     public void close() {
         backlogs.values().forEach(backlog -> backlog.memory.close());
         backlogs.clear();
+    }
+
+    private static LaneStop overtaking(Origin record, int stopped) {
+        return new LaneStop(record, "has an older one of its key in lane %s, which is stopped".formatted(stopped));
     }
 
     /** Searches a range that begins with damage, since a frame or batch of many records fails as a whole. */

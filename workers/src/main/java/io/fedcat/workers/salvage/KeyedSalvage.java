@@ -25,7 +25,6 @@ import io.fedcat.workers.keyed.KeyIndex;
 import io.fedcat.workers.keyed.Refusals;
 import io.fedcat.workers.keyed.Resolution;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** The edit with which the salvage of a keyed table begins. It resolves the records that the salvage publishes, gives up lost graves, and voids the key indexes. */
@@ -75,7 +74,7 @@ final class KeyedSalvage {
         List<LaneRange> kept = publish.ranges().stream()
                 .map(range -> range.onFrom(log.lanes().end().get(range.lane())))
                 .toList();
-        Resolution resolution = Resolution.of(
+        Resolution resolution = Resolution.ofSalvage(
                 new ChangeRound(
                         stores,
                         left,
@@ -84,8 +83,7 @@ final class KeyedSalvage {
                         kept,
                         range -> stores.log(left, log).batches(range, columns),
                         refusals),
-                new KeyIndex(stores, new KeyMemory()),
-                Map.of());
+                new KeyIndex(stores, new KeyMemory()));
         bad.save();
         return resolution.stage(staged, DeadSet.NONE);
     }

@@ -1,6 +1,6 @@
 package io.fedcat.stores.key;
 
-/** A rare fact about a key, with an order. It is kept among the graves, under a key that is derived from its own. */
+/** A rare fact about a key, with an order. It is kept among the graves, under a key that is derived from its own. The numbers that are missing were used by earlier releases. */
 public enum Mark {
     /** The table's last truncation, under the key {@link #TABLE}. */
     TRUNCATED(1),
@@ -40,8 +40,6 @@ public enum Mark {
     PASSED_AT(18),
     /** The upper digits of a number that another mark holds. */
     UPPER_DIGITS(19),
-    /** By its order, a truncation's place in PostgreSQL's log, under the key {@link #TABLE}. */
-    TRUNCATED_AT(20),
     /** By its place among them, the origin of each row that a transaction has displaced and not yet deleted. */
     DISPLACED_FROM(21),
     /** By a stopped lane, it precedes its marks {@link #PASSED_AT}. While it is remembered, so are they. */
@@ -71,7 +69,13 @@ public enum Mark {
     /** Under the key {@link #TABLE}, and with 1 in place of a lane, such a transaction may go on. Then no mark is forgotten. */
     UNFINISHED(34),
     /** Under a lane's number and a transaction, and in place of a lane, how many rows that has {@link #HELD} now. */
-    HELD_COUNT(35);
+    HELD_COUNT(35),
+    /** The lane of the last truncation, under the key {@link #TABLE}. */
+    TRUNCATED_IN(36),
+    /** By log and lane, the position below which an operator has let the records in doubt go. */
+    ACCEPTED_BELOW(37),
+    /** Under its time, a snapshot that had a null in a column with a default. */
+    KEPT_A_NULL(38);
 
     public static final Key TABLE = new Key(0, 0);
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,7 +47,7 @@ public final class ChangeRecords {
     private static final Pattern LAST_COMMIT = Pattern.compile("\\[(?:\"(\\d{1,18})\"|null)");
 
     private static final Pattern MILLISECONDS = Pattern.compile("\\d{1,18}");
-    private static final Pattern OWN_PLACE = Pattern.compile("\"(\\d{1,18})\"]");
+    private static final Pattern LSN = Pattern.compile("\"?\\d{1,18}\"?");
 
     /** The default of {@link StatedFields#SNAPSHOT}, in JSON. */
     private static final String NO_SNAPSHOT = "\"false\"";
@@ -81,6 +80,9 @@ public final class ChangeRecords {
     private final int opPlace;
     private final int sequencePlace;
     private final int sourceTimePlace;
+    private final int unusedLsnPlace;
+    private final int defaultPlace;
+    private final int snapshotTimePlace;
     private final int leftOutPlace;
     private final int beforePlace;
     private final int snapshotPlace;
@@ -126,6 +128,12 @@ public final class ChangeRecords {
         this.sourceTimePlace = (ofEnvelopes && !isBySource)
                 ? add(ColumnType.Kind.STRING, "json_text(%sts_ms)".formatted(SOURCE))
                 : NOWHERE;
+        this.unusedLsnPlace =
+                (ofEnvelopes && !isByLsn) ? add(ColumnType.Kind.STRING, "json_text(%slsn)".formatted(SOURCE)) : NOWHERE;
+        Upsert upsert = table.schema().upsert();
+        boolean doubtsSnapshots = ofEnvelopes && upsert != null && upsert.nulls() != Upsert.Nulls.KEPT;
+        this.defaultPlace = doubtsSnapshots ? add(ColumnType.Kind.STRING, "fedcat:default") : NOWHERE;
+        this.snapshotTimePlace = doubtsSnapshots ? add(ColumnType.Kind.STRING, "fedcat:snapshot-time") : NOWHERE;
         this.leftOutPlace = ofEnvelopes ? add(ColumnType.Kind.BINARY, "fedcat:left-out") : NOWHERE;
         this.beforePlace = ofEnvelopes ? addSignOfBefore(keyPlaces[0], deletedKeyPlaces[0]) : NOWHERE;
         this.snapshotPlace =
@@ -219,13 +227,11 @@ public final class ChangeRecords {
                 : -1;
     }
 
-    /** The record's own place in PostgreSQL's log, whatever the table's order, or -1. */
-    public long placeInSource(Batch records, int row) {
-        Matcher sequence = OWN_PLACE.matcher(
-                sequencePlace == NOWHERE
-                        ? ""
-                        : String.valueOf(records.column(sequencePlace).get(row)));
-        return sequence.find() ? Long.parseLong(sequence.group(1)) : -1;
+    /** Whether it is a record of PostgreSQL's, and the table is not {@linkplain #isByLsn ordered by its place there}. */
+    public boolean hasUnusedLsn(Batch records, int row) {
+        return unusedLsnPlace != NOWHERE
+                && records.column(unusedLsnPlace).get(row) instanceof String lsn
+                && LSN.matcher(lsn).matches();
     }
 
     /** The columns for which Debezium sent a placeholder. They are null in the batch. */
@@ -275,7 +281,7 @@ public final class ChangeRecords {
     /**
      * It must come before the record's values are added to the batch.
      *
-     * @param defaults tells the paths at which the record holds its field's default. It is seldom asked for.
+     * @param whole decodes the record once more. It is seldom asked for.
      * @throws io.fedcat.stores.error.MisfitException if one of its values may stand for a null
      */
     public void heed(
@@ -283,21 +289,55 @@ public final class ChangeRecords {
             int lane,
             long position,
             @Nullable Object[] values,
-            Supplier<Predicate<String>> defaults) {
+            Supplier<StatedFields.Sent> whole) {
         values[scalarsPlace] = stated.scalars();
         values[withoutDefaultsPlace] = stated.withoutDefaults();
         Object snapshot = values[snapshotPlace] instanceof Encoded json ? json.value() : values[snapshotPlace];
         if (!stated.hasDefaults()) {
             values[snapshotPlace] = null;
         } else if (NO_SNAPSHOT.equals(snapshot)) {
-            stated.perhapsNull(defaults.get()).findFirst().ifPresent(place -> {
+            stated.perhapsNull(whole.get()).findFirst().ifPresent(place -> {
                 throw decoded.misfit(
                         lane,
                         position,
                         "expected to tell whether '%s' is null or has its default; found that the converter writes the default for both. %s"
                                 .formatted(wanted.get(place).name(), TO_SHOW_NULLS));
             });
+        } else if (snapshot != null && defaultPlace != NOWHERE) {
+            StatedFields.Sent record = whole.get();
+            boolean keptANull = stated.keptANull(record);
+            String column = keptANull
+                    ? null
+                    : stated.perhapsNull(record)
+                            .mapToObj(place -> wanted.get(place).name())
+                            .findFirst()
+                            .orElse(null);
+            values[defaultPlace] = column;
+            values[snapshotTimePlace] =
+                    (keptANull || column != null) ? String.valueOf(record.valueAt(SOURCE + "ts_ms")) : null;
         }
+    }
+
+    /** For a snapshot's row that shows no null, a column in which it has its schema's default. */
+    public @Nullable String columnWithItsDefault(Batch records, int row) {
+        return defaultPlace == NOWHERE
+                ? null
+                : (String) records.column(defaultPlace).get(row);
+    }
+
+    /** What tells its snapshot from others, for such a row and for one with a null in a column that has a default. */
+    public @Nullable String snapshotOf(Batch records, int row) {
+        return snapshotTimePlace == NOWHERE
+                ? null
+                : (String) records.column(snapshotTimePlace).get(row);
+    }
+
+    /** Whether a streamed change shows that its converter writes defaults for nulls, and has no schema to say which columns have one. */
+    public boolean hidesUnknownNulls(Batch records, int row) {
+        return heedsSchemas()
+                && records.column(scalarsPlace).isNull(row)
+                && NO_SNAPSHOT.equals(records.column(snapshotPlace).get(row))
+                && IntStream.of(otherPlaces).anyMatch(this::isOfTheRow);
     }
 
     /** Whether a streamed change shows that its converter writes defaults for nulls, and that one of the table's columns has one. */

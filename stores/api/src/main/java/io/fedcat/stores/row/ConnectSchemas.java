@@ -73,6 +73,19 @@ public final class ConnectSchemas {
         }
     }
 
+    private record Payload(JsonNode schema, JsonNode payload) implements StatedFields.Sent {
+        @Override
+        public boolean holdsItsDefault(String path) {
+            return fieldAt(schema, path).path("default").equals(valueAt(path));
+        }
+
+        @Override
+        public @Nullable Object valueAt(String path) {
+            JsonNode value = payload.at("/" + path.replace('.', '/'));
+            return value.isNull() || value.isMissingNode() ? null : value;
+        }
+    }
+
     private final List<LogField> fields;
     private final @Nullable ChangeRecords changes;
 
@@ -131,11 +144,12 @@ public final class ConnectSchemas {
     /** See {@link ChangeRecords#heed}. */
     private void tellChanges(Parsed parsed, ByteBuffer record, int lane, long position, @Nullable Object[] values) {
         if (changes != null && parsed.stated != null) {
-            changes.heed(parsed.stated, lane, position, values, () -> {
-                JsonNode payload = treeOf(record).path(PAYLOAD);
-                return path -> payload.at("/" + path.replace('.', '/'))
-                        .equals(fieldAt(parsed.root, path).path("default"));
-            });
+            changes.heed(
+                    parsed.stated,
+                    lane,
+                    position,
+                    values,
+                    () -> new Payload(parsed.root, treeOf(record).path(PAYLOAD)));
         }
     }
 

@@ -3,8 +3,8 @@ package io.fedcat.stores.row;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the schema that one of Debezium's envelopes was written under says of a keyed table's columns. It is immutable. */
 public final class StatedFields {
@@ -21,6 +21,15 @@ public final class StatedFields {
 
         /** Whether the schema has that field, and gives it no default but null. */
         boolean lacksADefault(String path);
+    }
+
+    /** One record under that schema. Each takes a path in the envelope. */
+    public interface Sent {
+        boolean holdsItsDefault(String path);
+
+        /** It is null for a null, and for a field that the record lacks. */
+        @Nullable
+        Object valueAt(String path);
     }
 
     private final byte[] scalars;
@@ -53,10 +62,15 @@ public final class StatedFields {
     }
 
     /** The places of the columns whose value in a record may stand for a null. */
-    IntStream perhapsNull(Predicate<String> holdsItsDefault) {
+    IntStream perhapsNull(Sent record) {
         return withDefaults.entrySet().stream()
-                .filter(column -> holdsItsDefault.test(SNAPSHOT) && holdsItsDefault.test(column.getValue()))
+                .filter(column -> record.holdsItsDefault(column.getValue()))
                 .mapToInt(Map.Entry::getKey);
+    }
+
+    /** Whether a record has a null where its converter could have written a default. */
+    boolean keptANull(Sent record) {
+        return withDefaults.values().stream().anyMatch(path -> record.valueAt(path) == null);
     }
 
     boolean hasDefaults() {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -35,13 +34,23 @@ record AvroEnvelope(Schema schema) implements StatedFields.Written {
         return field != null && (!field.hasDefaultValue() || JsonProperties.NULL_VALUE.equals(field.defaultVal()));
     }
 
-    /** Tells the paths at which a record holds its field's default. */
-    Predicate<String> defaultsIn(byte[] value, int start, int length) {
+    /** One record under this schema. */
+    StatedFields.Sent defaultsIn(byte[] value, int start, int length) {
         try {
             Object record = new GenericDatumReader<>(schema)
                     .read(null, DecoderFactory.get().binaryDecoder(value, start, length, null));
-            return path -> Objects.equals(
-                    AvroRecords.find(record, path), GenericData.get().getDefaultValue(requireNonNull(fieldAt(path))));
+            return new StatedFields.Sent() {
+                @Override
+                public boolean holdsItsDefault(String path) {
+                    return Objects.equals(
+                            valueAt(path), GenericData.get().getDefaultValue(requireNonNull(fieldAt(path))));
+                }
+
+                @Override
+                public @Nullable Object valueAt(String path) {
+                    return AvroRecords.find(record, path);
+                }
+            };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
