@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,6 +90,14 @@ class RunnersLongIT {
                 ProcessHandle runner = server.handle().children().findAny().orElseThrow();
                 assertThat(query(server, newKeyOf("ana"), "SELECT sum(id) FROM port.moves"))
                         .endsWith("\n31125\n");
+
+                Path view = Path.of("/proc", "" + runner.pid(), "root");
+                for (Path secret : List.of(dir.resolve("stores.json"), server.credentialFile())) {
+                    assertThat(Files.isRegularFile(Path.of(view + secret.toString())))
+                            .as("%s", secret)
+                            .isFalse();
+                }
+                assertThat(Path.of(view + server.authority().toString())).isRegularFile();
 
                 Path heap = dir.resolve("runner.hprof");
                 new ProcessBuilder(

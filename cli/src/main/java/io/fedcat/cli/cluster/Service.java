@@ -7,6 +7,7 @@ import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.stores.AllowedLocations;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,12 +46,12 @@ enum Service {
     }
 
     /** Starts those that are not running, side by side, and waits until all listen. */
-    static void startAll(LocalCluster cluster, Class<?> main, Set<Service> services) {
+    static void startAll(LocalCluster cluster, Class<?> main, Set<Service> services, boolean unconfined) {
         List<Port> reserved = new ArrayList<>();
         try {
             for (Service service : services) {
                 if (service.in(cluster).process().isEmpty()) {
-                    service.launch(cluster, main, reserved);
+                    service.launch(cluster, main, reserved, unconfined);
                 }
             }
             services.forEach(service -> service.in(cluster).awaitListening());
@@ -63,7 +64,7 @@ enum Service {
         Stream.of(values()).parallel().forEach(service -> service.in(cluster).stop());
     }
 
-    private void launch(LocalCluster cluster, Class<?> main, List<Port> reserved) {
+    private void launch(LocalCluster cluster, Class<?> main, List<Port> reserved, boolean unconfined) {
         SecurityConfig security = cluster.node(0).config().security();
         URI url = switch (this) {
             case WORKERS -> null;
@@ -81,6 +82,11 @@ enum Service {
             // A node's certificate names the same host, and the cluster's clients already trust it.
             arguments.addAll(List.of("--certificate", security.certificate(), "--private-key", security.privateKey()));
         }
+        if (this == SQL_SERVER && unconfined) {
+            arguments.add("--unconfined-runners");
+        } else if (this == SQL_SERVER && security != null) {
+            secretsOf(cluster).forEach(secret -> arguments.addAll(List.of("--hide", secret.toString())));
+        }
         List<String> flags =
                 Stream.concat(JVM_FLAGS.stream(), jvmFlags.stream()).toList();
         Map<String, String> environment =
@@ -92,6 +98,17 @@ enum Service {
                     AllowedLocations.FILE_VARIABLE, LocationsFile.of(cluster).toString());
         }
         in(cluster).launch(flags, main, arguments, environment, url);
+    }
+
+    private static Stream<Path> secretsOf(LocalCluster cluster) {
+        return Stream.concat(
+                        cluster.keyring().stream().map(Keyring::dir),
+                        cluster.nodes().stream()
+                                .flatMap(node -> Stream.concat(
+                                        Stream.of(node.dataDir()),
+                                        Stream.ofNullable(node.config().backupDir())
+                                                .map(Path::of))))
+                .distinct();
     }
 
     /** The port that the service had before, or else its usual port, or else any. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 
 @Command(
@@ -30,6 +31,12 @@ public final class UpCommand extends CatalogCommand implements Runnable {
     @Mixin
     Founding founding = new Founding();
 
+    // As the SQL server's own option of this name, which says why it is off.
+    @Option(
+            names = "--unconfined-runners",
+            description = "Passed to the SQL server. With --secured, a system without Linux's namespaces needs it.")
+    boolean unconfined;
+
     @ParentCommand
     Object fedcat;
 
@@ -41,7 +48,7 @@ public final class UpCommand extends CatalogCommand implements Runnable {
             services.remove(Service.WORKERS);
         }
         LocalCluster cluster = founding.backingUpTo(local.dir.resolve("backups"))
-                .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass(), services));
+                .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass(), services, unconfined));
         if (founding.backup != null) {
             FormerStoreDirectories.noteIn(cluster.dir().resolve("stores"), founding.backup);
             note(

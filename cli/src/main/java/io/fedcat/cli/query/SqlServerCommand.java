@@ -4,17 +4,21 @@ import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.engines.duckdb.SqlOptions;
+import io.fedcat.engines.flight.server.Confinement;
 import io.fedcat.engines.flight.server.Listener;
 import io.fedcat.engines.flight.server.QueryLimits;
 import io.fedcat.engines.flight.server.SqlServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +54,22 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
             names = "--unsecured",
             description = "Listen beyond loopback without TLS, or for a catalog without security.")
     boolean unsecured;
+
+    @Option(
+            names = "--hide",
+            paramLabel = "PATH",
+            description = "A further file or directory that the processes which run queries must not see.")
+    List<Path> hidden = new ArrayList<>();
+
+    // It lets a secured server start where namespaces are forbidden, as in most containers, and spares each runner's
+    // start
+    // some milliseconds. It is off because code that broke out of a query could then read the server's secrets. Turn it
+    // on
+    // only there. See journal/decisions/confined-runners.md.
+    @Option(
+            names = "--unconfined-runners",
+            description = "Hide nothing from the processes that run queries, for a system that forbids namespaces.")
+    boolean unconfined;
 
     @Mixin
     LocationsOption locations = new LocationsOption();
@@ -89,12 +109,21 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
     @Override
     public Integer call() throws IOException, InterruptedException {
         SqlServer server = new SqlServer(
-                clientOptions(), locations.storeSettings(clientOptions()).locations(), listener(), limits());
+                clientOptions(),
+                locations.storeSettings(clientOptions()).locations(),
+                listener(),
+                limits(),
+                confinement());
         Runtime.getRuntime().addShutdownHook(new Thread(server::close, "sql-server-stop"));
         print(Map.of("url", server.url()), "Serving Arrow Flight SQL at " + server.url());
         out().flush();
         new CountDownLatch(1).await();
         return 0;
+    }
+
+    private Confinement confinement() {
+        return new Confinement(
+                Stream.concat(hidden.stream(), credentialFiles().stream()).toList(), unconfined);
     }
 
     private Listener listener() {

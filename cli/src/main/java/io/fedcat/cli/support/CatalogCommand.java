@@ -9,8 +9,11 @@ import io.fedcat.model.request.Request;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -65,6 +68,16 @@ public abstract class CatalogCommand {
 
     protected final Credentials credentials() {
         return Connection.of(spec).credentials();
+    }
+
+    /** Those that an option or the environment names. */
+    protected final List<Path> credentialFiles() {
+        return Stream.concat(
+                        Stream.ofNullable(Connection.of(spec).credentialFile),
+                        Stream.ofNullable(System.getenv(Credentials.CREDENTIAL_FILE))
+                                .filter(name -> !name.isBlank())
+                                .map(Path::of))
+                .toList();
     }
 
     protected final Duration timeout() {

@@ -99,6 +99,13 @@ public final class AllowedLocations {
                 : entries.stream().flatMap(entry -> entry.fixedPart().stream()).toList();
     }
 
+    /** The directories below which all local sources lie. It is empty if some table's may be anywhere. */
+    public Optional<List<Path>> localPlaces() {
+        return entries.stream().anyMatch(entry -> entry.place().equals("*"))
+                ? Optional.empty()
+                : Optional.of(fixedParts());
+    }
+
     /** Goes by the text alone, since the disk may change between a look at it and the opening of a file. */
     public boolean allows(TableName table, String location) {
         return entries.stream().anyMatch(entry -> entry.allows(table, location));

@@ -3,6 +3,7 @@ package io.fedcat.stores;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -54,8 +55,13 @@ public final class StoreSettings {
     }
 
     public static StoreSettings ofThisProcess() {
-        String file = System.getProperty(PROPERTY, System.getenv(VARIABLE));
-        return file == null || file.isEmpty() ? NONE : read(Path.of(file));
+        return fileOfThisProcess().map(StoreSettings::read).orElse(NONE);
+    }
+
+    public static Optional<Path> fileOfThisProcess() {
+        return Optional.ofNullable(System.getProperty(PROPERTY, System.getenv(VARIABLE)))
+                .filter(file -> !file.isEmpty())
+                .map(Path::of);
     }
 
     /** Reads a JSON object with an object of settings for each prefix, and follows later changes to the file. */

@@ -114,7 +114,7 @@ public final class WorkerPool implements AutoCloseable {
         Path inbox = options.inbox();
         if (inbox != null && !settings.locations().allowsEverything()) {
             // Tenants write to their inboxes too, and the error for a rejected file quotes it.
-            Disk.followNoLinksBelow(inbox);
+            Disk.shareWithTenantsBelow(inbox);
         }
         return new WorkerPool(client, settings, options);
     }

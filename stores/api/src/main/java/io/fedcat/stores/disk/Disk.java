@@ -40,6 +40,11 @@ public final class Disk {
         Walk.startAt(directory);
     }
 
+    /** As {@link #followNoLinksBelow}, for a directory below which tenants are meant to write. Below any other, they must not be able to. */
+    public static void shareWithTenantsBelow(Path directory) {
+        Walk.share(directory);
+    }
+
     /** Whether a tenant's link could be on the path. It must then not be given to a library that opens files by their names. */
     public static boolean isWalked(Path path) {
         return Walk.startOf(path).isPresent();

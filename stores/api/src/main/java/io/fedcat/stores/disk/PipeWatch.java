@@ -10,11 +10,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for a call that opens files in a tenant's directory. The tenant can put a pipe there after any check, and neither Java nor
- * SQLite can open a name without waiting for a pipe's other end. Nothing frees that thread for certain. So while one waits, the
+ * Stands for a call that opens a file in a tenant's inbox. The tenant can put a pipe there after any check, and Java cannot
+ * open a name without waiting for a pipe's other end. Nothing frees that thread for certain. So while one waits, the
  * directory is refused to all others, and a tenant cannot take one thread after another.
  */
-public final class PipeWatch implements AutoCloseable {
+final class PipeWatch implements AutoCloseable {
     /** Linux's names for that wait. */
     private static final Set<String> OPENING_A_PIPE = Set.of("wait_for_partner", "fifo_open", "pipe_wait");
 
@@ -33,9 +33,9 @@ public final class PipeWatch implements AutoCloseable {
     }
 
     /** @throws StoreException if a thread waits on a pipe in the same tenant's directory */
-    public static PipeWatch over(Path file) {
+    static PipeWatch over(Path file) {
         Path start = Walk.startOf(file).orElse(null);
-        if (start == null) {
+        if (start == null || !Walk.isShared(file)) {
             return NONE;
         }
         Path directory = start.resolve(file.toAbsolutePath().getName(start.getNameCount()));

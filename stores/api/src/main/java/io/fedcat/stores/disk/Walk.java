@@ -15,6 +15,8 @@ import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,9 @@ final class Walk implements Closeable {
     /** They are the process's, like the rights that a link would borrow. */
     private static final Set<Path> STARTS = new CopyOnWriteArraySet<>();
 
+    /** Those of the starts below which tenants are meant to write. */
+    private static final Set<Path> SHARED = new CopyOnWriteArraySet<>();
+
     private final Path path;
 
     /** Null if the path is used by its name. */
@@ -45,6 +50,15 @@ final class Walk implements Closeable {
 
     static void startAt(Path directory) {
         STARTS.add(directory.toAbsolutePath());
+    }
+
+    static void share(Path directory) {
+        SHARED.add(directory.toAbsolutePath());
+        startAt(directory);
+    }
+
+    static boolean isShared(Path path) {
+        return SHARED.stream().anyMatch(path.toAbsolutePath()::startsWith);
     }
 
     /** The shortest start above a path. A longer one may lie in a directory that a tenant can write. */
@@ -155,16 +169,29 @@ final class Walk implements Closeable {
         SecureDirectoryStream<Path> opened =
                 parent.newDirectoryStream(path.getFileName().resolve("."));
         try {
-            Object key = opened.getFileAttributeView(BasicFileAttributeView.class)
-                    .readAttributes()
-                    .fileKey();
-            if (!Objects.equals(key, ordinaryAttributes().fileKey())) {
+            PosixFileAttributes found =
+                    opened.getFileAttributeView(PosixFileAttributeView.class).readAttributes();
+            if (!Objects.equals(found.fileKey(), ordinaryAttributes().fileKey())) {
                 throw refusal(path, "that it was replaced while it was being opened");
+            }
+            if (!isShared(path)) {
+                requireKept(found);
             }
             return opened;
         } catch (IOException | RuntimeException e) {
             opened.close();
             throw e;
+        }
+    }
+
+    /** The nearest start counts, so that an operator can trust one more owner by listing its directory. */
+    private void requireKept(PosixFileAttributes directory) throws IOException {
+        Path absolute = path.toAbsolutePath();
+        Optional<Path> nearest = STARTS.stream()
+                .filter(start -> absolute.startsWith(start) || start.startsWith(absolute))
+                .max(Comparator.comparingInt(Path::getNameCount));
+        if (nearest.isPresent() && !nearest.get().startsWith(absolute)) {
+            Keepers.require(nearest.get(), path, directory);
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Heartbeat;
 import io.fedcat.engines.flight.link.Link;
+import io.fedcat.engines.flight.walls.View;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.TemporaryDirectories;
 import io.grpc.Status;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -38,6 +40,7 @@ final class Runner {
     private final Path directory;
     private final Path socketDirectory;
     private final ServerSocketChannel listening;
+    private final Optional<View> view;
     private final Process process;
     private final CompletableFuture<Ending> death = new CompletableFuture<>();
     private final Object starting = new Object();
@@ -65,7 +68,8 @@ final class Runner {
         try {
             Path socket = socketDirectory.resolve("socket");
             listening.bind(UnixDomainSocketAddress.of(socket));
-            process = command.start(directory, socket);
+            view = command.view();
+            process = command.start(directory, socket, view);
         } catch (IOException e) {
             cleanUp();
             throw e;
@@ -114,9 +118,13 @@ final class Runner {
         freeLinks.addFirst(link);
     }
 
-    /** A cleaner of the temporary directory may have removed its directory. */
+    /** A cleaner of the temporary directory may have removed its directory, and the files around a secret may have changed. */
     boolean isFit() {
-        return !killed && process.isAlive() && !has(command.maxSharedMib()) && Files.isDirectory(directory);
+        return !killed
+                && process.isAlive()
+                && !has(command.maxSharedMib())
+                && Files.isDirectory(directory)
+                && view.map(View::isCurrent).orElse(true);
     }
 
     /** Whether it was killed for its silence, which may have begun before its calls did. */

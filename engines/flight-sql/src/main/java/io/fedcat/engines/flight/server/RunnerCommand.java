@@ -7,6 +7,8 @@ import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.flight.link.Setup;
 import io.fedcat.engines.flight.runner.Environment;
 import io.fedcat.engines.flight.runner.RunnerMain;
+import io.fedcat.engines.flight.walls.View;
+import io.fedcat.engines.flight.walls.Walls;
 import io.fedcat.stores.row.NestedHeap;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -25,7 +28,8 @@ record RunnerCommand(
         CopiesDirectory copies,
         RecordedClasses classes,
         QueryLimits limits,
-        StoreSecrets secrets) {
+        StoreSecrets secrets,
+        Optional<Walls> walls) {
     /** What a runner may have besides its query's memory: the JVM, its heap, and the batches of a result. */
     static final long OVERHEAD_MIB = 768;
 
@@ -58,19 +62,26 @@ record RunnerCommand(
         return OVERHEAD_MIB + limits.perQuery().memoryMib() * 3 / 4;
     }
 
+    /** What a runner that started now would see, if they are confined. */
+    Optional<View> view() throws IOException {
+        return walls.isPresent() ? Optional.of(walls.get().view()) : Optional.empty();
+    }
+
     /** @param directory a private one, which takes all that the runner writes */
-    Process start(Path directory, Path socket) throws IOException {
+    Process start(Path directory, Path socket, Optional<View> view) throws IOException {
         // An option may hold a password that the server got from its environment, and any user can read a command line.
         Path options = Files.write(
                 directory.resolve("jvm.options"),
                 options(directory).stream().map(RunnerCommand::quoted).toList(),
                 Charset.forName(System.getProperty("native.encoding")));
+        List<String> java = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + options,
+                RunnerMain.class.getName(),
+                directory.toString(),
+                socket.toString());
         ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@" + options,
-                        RunnerMain.class.getName(),
-                        directory.toString(),
-                        socket.toString())
+                        view.map(seen -> Walls.around(seen, java)).orElse(java))
                 .redirectError(Redirect.INHERIT);
         builder.environment()
                 .keySet()

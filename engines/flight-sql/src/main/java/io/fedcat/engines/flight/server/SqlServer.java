@@ -4,6 +4,7 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.engines.duckdb.CopySharing;
 import io.fedcat.engines.flight.link.Request;
 import io.fedcat.engines.flight.link.Setup;
+import io.fedcat.engines.flight.walls.Walls;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import io.grpc.Server;
@@ -13,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -39,11 +41,17 @@ public final class SqlServer implements AutoCloseable {
     private final String url;
 
     /** @throws IOException if it cannot listen or start a runner, or would be open to the network without security */
-    public SqlServer(ClientOptions catalog, AllowedLocations locations, Listener listener, QueryLimits limits)
-            throws IOException {
+    public SqlServer(
+            ClientOptions catalog,
+            AllowedLocations locations,
+            Listener listener,
+            QueryLimits limits,
+            Confinement confinement)
+            throws IOException, InterruptedException {
         boolean catalogIsSecured = catalog.nodes().stream().allMatch(node -> "https".equals(node.getScheme()));
         requireNotExposed(listener, catalogIsSecured);
         StoreSettings settings = StoreSettings.ofThisProcess().confinedTo(locations);
+        Optional<Walls> walls = confinement.walls(catalog, locations, listener);
         copies = new CopiesDirectory(limits.maxQueries());
         classes = new RecordedClasses();
         callers = new Callers(catalog, catalogIsSecured);
@@ -53,7 +61,8 @@ public final class SqlServer implements AutoCloseable {
                         copies,
                         classes,
                         limits,
-                        new StoreSecrets(settings, callers)),
+                        new StoreSecrets(settings, callers),
+                        walls),
                 limits.maxQueries(),
                 catalogIsSecured ? StartLimit.forPrincipals(limits.maxQueries()) : StartLimit.none());
         strangers = new StrangerLimiter();

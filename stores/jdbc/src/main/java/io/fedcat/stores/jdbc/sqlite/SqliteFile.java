@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
-import io.fedcat.stores.disk.PipeWatch;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
@@ -75,12 +74,6 @@ final class SqliteFile implements AutoCloseable {
 
     /** Opens the database and the two files beside it, which the first to read creates. */
     static SqliteFile open(Path path) throws SQLException {
-        try (PipeWatch unused = PipeWatch.over(path)) {
-            return openLatest(path);
-        }
-    }
-
-    private static SqliteFile openLatest(Path path) throws SQLException {
         while (true) {
             SqliteFile file = new SqliteFile(path);
             boolean usable = false;
@@ -101,8 +94,7 @@ final class SqliteFile implements AutoCloseable {
 
     /** Makes a draft that nobody else has open ready for use, after {@code first} has run on it. */
     static void prepare(Path draft, Database.Update first) throws SQLException {
-        try (PipeWatch unused = PipeWatch.over(draft);
-                Connection connection = connect(draft, new SQLiteConfig())) {
+        try (Connection connection = connect(draft, new SQLiteConfig())) {
             LaneOwner.require(connection, draft);
             // So that deleting rows gives their space back.
             run(connection, "PRAGMA auto_vacuum = FULL");
@@ -172,7 +164,7 @@ final class SqliteFile implements AutoCloseable {
     }
 
     <T> T read(Database.Query<T> query) throws SQLException {
-        try (PipeWatch unused = PipeWatch.over(path)) {
+        try {
             return inTransaction(reader, "BEGIN", query);
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_TOOBIG.code) {
@@ -183,12 +175,7 @@ final class SqliteFile implements AutoCloseable {
     }
 
     void write(Database.Update update) throws SQLException {
-        try (PipeWatch unused = PipeWatch.over(path)) {
-            write(writer(), update);
-        }
-    }
-
-    private void write(SQLiteConnection connection, Database.Update update) throws SQLException {
+        SQLiteConnection connection = writer();
         connection.setBusyTimeout(PATIENCE_MS + (int) (Disk.size(path) / BYTES_PER_FURTHER_MS));
         boolean tight = Reserve.isNeeded(path);
         run(connection, "PRAGMA cache_size = -" + (tight ? TIGHT_WRITER_CACHE_KIB : WRITER_CACHE_KIB));
@@ -243,11 +230,9 @@ final class SqliteFile implements AutoCloseable {
     /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
     void checkpoint() throws SQLException {
         if (Disk.size(logOf(path)) > 0) {
-            try (PipeWatch unused = PipeWatch.over(path)) {
-                SQLiteConnection connection = writer();
-                connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
-                run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
-            }
+            SQLiteConnection connection = writer();
+            connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
+            run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
         }
     }
 
