@@ -1,6 +1,6 @@
 # A runner had all the server's secrets
 
-Date: 2027-01-09. Area: security. Status: open. Ids: suspects/20, K28.
+Date: 2027-01-09. Area: security. Status: fixed. Ids: suspects/20, K28.
 
 Found by reading the documents, which named it as a limit.
 
@@ -17,7 +17,7 @@ So a fault that shows a runner's memory shows only what reaches its caller's own
 
 **Azure's variables** and a container's token for AWS are now granted like AWS's keys: `RunnerSettingsLongIT.aStoresOwnClassFindsTheVariablesThatItsSettingsName`.
 
-**Still open.** A runner has the server's user, so code that ran in it could read the file of settings, and the server's environment under `/proc`. Another user takes privileges that the server lacks.
+**The second fix** is [namespaces](../../decisions/confined-runners.md), tested by `WallsTest` and `RunnersLongIT`. Before it, a runner had the server's user, so code that ran in it could read the file of settings, and the server's environment under `/proc`. Another user takes privileges that the server lacks.
 
 **Landlock was built, and not merged.** A small JVM closed the stores file, the private key and the credential file through JNA, and then became the runner.
 Landlock can only be told what is open, so whatever appears later beside or above such a file is closed too. A call that needed such an entry started over in a new runner.

@@ -1,6 +1,6 @@
 # A tenant's pipe blocks a thread
 
-Date: 2027-01-09. Area: security. Status: open. Ids: suspects/26, K25.
+Date: 2027-01-09. Area: security. Status: fixed. Ids: suspects/26, K25.
 
 Recorded in the known issues, and shown by a script.
 
@@ -17,4 +17,9 @@ The other fixes are a build of SQLite of our own, or a process for each tenant.
 **What was built.** `PipeWatch` asks Linux whether a thread that is opening a tenant's file waits for a pipe, and then refuses that tenant's directory to all other threads.
 So a tenant stops its own tables, and cannot take one thread after another. The first thread still waits, with any that entered beside it.
 
-**Test.** `TenantsPipeTest`, and for what is left `harness/known-issues/suspects/26-*`.
+**The fix, on 2027-01-10.** A process with a list of locations refuses a directory below them that another user may change. `Keepers` has the rule.
+Refusing every group-writable directory would have refused fedcat's own under the umask 002, so a group of the owner's name, or one that may change the listed directory, passes.
+The plan was to delete `PipeWatch`. It stays for inboxes, to which tenants are meant to write. Taking a file into a private directory before opening it was rejected, since a corrector of 9929a886 would not look there, and the file could be applied twice.
+So a tenant can still stop its own inbox, and nothing else.
+
+**Test.** `KeepersTest`, `PipeWatchTest`.

@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.local.LocalCluster;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +112,37 @@ class UpIT {
                     .hasSize(3);
         } finally {
             Run.of("cluster down --dir", second).text();
+        }
+    }
+
+    @Test
+    void aSecuredUpHidesItsRowsFromOtherUsersAndItsKeysFromRunners(@TempDir Path dir) throws IOException {
+        try {
+            JsonNode up = Run.of("up --secured --nodes 1 --json --dir", dir).json();
+            Path keys = dir.resolve("security");
+            String operator = "--catalog %s --credential-file %s --ca-file %s"
+                    .formatted(up.at("/nodes/0/url").asText(), keys.resolve("operator.secret"), keys.resolve("ca.pem"));
+            Run.of(operator + " table create -f ../examples/shipment_events.yaml --store-dir", dir.resolve("stores"))
+                    .text();
+            String sql = operator + " sql --csv --server " + up.get("sql_url").asText();
+            Run.of(sql, "INSERT INTO tidewater.shipment_events (event_id) VALUES (7)")
+                    .text();
+
+            assertThat(Run.of(sql, "SELECT event_id FROM tidewater.shipment_events")
+                            .text()
+                            .lines())
+                    .contains("7");
+            assertThat(Files.getPosixFilePermissions(dir.resolve("stores")))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+            ProcessHandle runner = process(up.at("/services/2"))
+                    .descendants()
+                    .filter(each -> each.info().commandLine().orElse("").matches("\\S*java .*RunnerMain.*"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(new File("/proc/%s/root%s".formatted(runner.pid(), keys)).list())
+                    .containsExactly("ca.pem");
+        } finally {
+            Run.of("cluster down --dir", dir).text();
         }
     }
 
