@@ -216,7 +216,8 @@ class Clients:
     def changes(s, t: str, last: bool = False) -> str:
         """As a job that may fail: the cursor moves only once the rows are written down."""
         cursor, t0 = f"{s.sys.dir}/input/{t}.cursor", s.h.now()
-        reply = s.sys.all["corrector"].cli("changes", t, cursor, "--next", cursor + ".next", "--csv", "--ignore-corrections", "--ignore-deletes")
+        options = ["--next", cursor + ".next", "--csv", "--ignore-corrections", "--ignore-deletes"]
+        reply = s.sys.all["corrector"].cli("changes", t, cursor, *options)
         if reply["exit"] != 0:
             s.h.add("changes_failed", table=t, t0=t0, exit=reply["exit"], err=reply["err"][-1500:])
             return str(reply["err"]) or "failed"
