@@ -1717,6 +1717,7 @@ components:
         retention_ms: {$ref: "#/components/schemas/Number", description: How long a cut is pinned by being served.}
         level: {type: integer, description: "The format level, which only rises."}
         plain_keys_through: {$ref: "#/components/schemas/Version", description: "The last version at level 11, if the catalog went from there to level 15 or above. A log's field that was named by then is a plain path, whatever it looks like."}
+        inherited_through: {$ref: "#/components/schemas/Number", description: "A table with an id up to this one is inherited: it is older than format level 18. Below that level every table is."}
         principal: {type: string, description: "Who the catalog takes the caller for. Only `/v1/clock` says it."}
     Retention:
       type: object

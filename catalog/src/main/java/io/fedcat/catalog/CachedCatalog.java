@@ -50,7 +50,7 @@ public final class CachedCatalog implements CatalogView {
         FrameWriter out = new FrameWriter(stream, catalog.level());
         CatalogChanges.writeClock(out.item().number(catalog.id().bits()), catalog.clock());
         catalog.access().write(out);
-        new Restores(catalog.state().restores().past(), TreePSet.empty(), 0).write(out);
+        new Restores(catalog.state().restores().past(), TreePSet.empty(), 0, 0).write(out);
         out.finish();
     }
 

@@ -179,7 +179,8 @@ public final class Catalog implements CatalogView {
                 state.horizon().version(),
                 state.horizon().retentionMs(),
                 level(),
-                state.restores().plainKeysThrough());
+                state.restores().plainKeysThrough(),
+                state.restores().inheritedThrough());
     }
 
     @Override

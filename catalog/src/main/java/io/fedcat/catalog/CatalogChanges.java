@@ -131,6 +131,9 @@ public final class CatalogChanges {
         if (clock.level().has(FormatLevel.LEVEL_15)) {
             out.number(clock.plainKeysThrough());
         }
+        if (clock.level().has(FormatLevel.LEVEL_18)) {
+            out.number(clock.inheritedThrough());
+        }
     }
 
     static Clock readClock(ByteReader in) {
@@ -143,6 +146,7 @@ public final class CatalogChanges {
                 in.number(),
                 in.number(),
                 level,
-                level.has(FormatLevel.LEVEL_15) ? in.number() : 0);
+                level.has(FormatLevel.LEVEL_15) ? in.number() : 0,
+                level.has(FormatLevel.LEVEL_18) ? in.number() : 0);
     }
 }

@@ -114,11 +114,18 @@ record State(
                         horizon,
                         outcomes,
                         access,
-                        wanted.has(FormatLevel.LEVEL_15) && !level.has(FormatLevel.LEVEL_12)
-                                ? restores.withPlainKeysThrough(version())
-                                : restores,
+                        restoresAt(wanted),
                         budgets,
                         backups);
+    }
+
+    private Restores restoresAt(FormatLevel higher) {
+        Restores raised = higher.has(FormatLevel.LEVEL_15) && !level.has(FormatLevel.LEVEL_12)
+                ? restores.withPlainKeysThrough(version())
+                : restores;
+        return higher.has(FormatLevel.LEVEL_18) && !level.has(FormatLevel.LEVEL_18)
+                ? raised.withInheritedThrough(tables.lastId())
+                : raised;
     }
 
     /** Moves the horizon, and forgets what has fallen behind it. */

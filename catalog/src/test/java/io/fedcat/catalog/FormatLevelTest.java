@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.table.Table;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,28 @@ class FormatLevelTest {
         f.apply(TICK.raisingTo(OLDEST));
 
         assertThat(f.catalog.clock().level()).isEqualTo(NEWEST);
+    }
+
+    @ParameterizedTest
+    @MethodSource("levels")
+    void onlyTheTablesFromBeforeLevel18AreInherited(FormatLevel level) {
+        Fixture f = new Fixture(level);
+        Table first = f.table();
+        boolean isOld = !level.has(FormatLevel.LEVEL_18);
+        assertThat(f.catalog.clock().isInherited(first)).isEqualTo(isOld);
+        assertThat(Backup.of(f.catalog, "old", 0).restore(1_000_000).clock().isInherited(first))
+                .isEqualTo(isOld);
+
+        f.apply(TICK.raisingTo(NEWEST));
+        Table next = new Table(first.name(), first.id() + 1, 0, first.schema(), first.sources());
+
+        for (Catalog catalog : List.of(
+                f.catalog,
+                Snapshots.restore(Snapshots.of(f.catalog)),
+                Backup.of(f.catalog, "new", 0).restore(1_000_000))) {
+            assertThat(catalog.clock().isInherited(first)).isEqualTo(isOld);
+            assertThat(catalog.clock().isInherited(next)).isFalse();
+        }
     }
 
     @ParameterizedTest

@@ -23,15 +23,18 @@ import org.pcollections.TreePSet;
  * no commit but its drop, and gives out no claim and no retention, until somebody has checked the stores.
  *
  * @param plainKeysThrough see {@link io.fedcat.model.report.Clock}. It is kept here because backups need it too.
+ * @param inheritedThrough likewise
  */
-public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long plainKeysThrough) {
-    public static final Restores NONE = new Restores(List.of(), TreePSet.empty(), 0);
+public record Restores(
+        List<Restore> past, TreePSet<TableName> quarantined, long plainKeysThrough, long inheritedThrough) {
+    public static final Restores NONE = new Restores(List.of(), TreePSet.empty(), 0, 0);
 
     public Restores plus(Restore restore, List<TableName> tables) {
         return new Restores(
                 Stream.concat(past.stream(), Stream.of(restore)).toList(),
                 quarantined.plusAll(tables),
-                plainKeysThrough);
+                plainKeysThrough,
+                inheritedThrough);
     }
 
     /** The version with which the last restore began, or 0 if there has been none. */
@@ -40,11 +43,15 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long
     }
 
     public Restores lift(List<TableName> tables) {
-        return new Restores(past, quarantined.minusAll(tables), plainKeysThrough);
+        return new Restores(past, quarantined.minusAll(tables), plainKeysThrough, inheritedThrough);
     }
 
     public Restores withPlainKeysThrough(long version) {
-        return new Restores(past, quarantined, version);
+        return new Restores(past, quarantined, version, inheritedThrough);
+    }
+
+    public Restores withInheritedThrough(long tableId) {
+        return new Restores(past, quarantined, plainKeysThrough, tableId);
     }
 
     public void requireNotLost(long version) {
@@ -86,6 +93,9 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long
         if (out.level().has(FormatLevel.LEVEL_15)) {
             out.item().number(plainKeysThrough);
         }
+        if (out.level().has(FormatLevel.LEVEL_18)) {
+            out.item().number(inheritedThrough);
+        }
     }
 
     public static Restores read(FrameReader in) throws IOException {
@@ -96,6 +106,7 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined, long
                         item.number(),
                         in.level().has(FormatLevel.LEVEL_15) ? item.list(ByteReader::text) : List.of()))),
                 TreePSet.from(in.items(TableName::read)),
-                in.level().has(FormatLevel.LEVEL_15) ? in.item().number() : 0);
+                in.level().has(FormatLevel.LEVEL_15) ? in.item().number() : 0,
+                in.level().has(FormatLevel.LEVEL_18) ? in.item().number() : 0);
     }
 }

@@ -15,6 +15,7 @@ public record ClockReading(
         long retentionMs,
         @Omittable FormatLevel level,
         @Omittable long plainKeysThrough,
+        @Omittable long inheritedThrough,
         String principal) {
     public static ClockReading of(Clock clock, String principal) {
         return new ClockReading(
@@ -24,6 +25,7 @@ public record ClockReading(
                 clock.retentionMs(),
                 clock.level(),
                 clock.plainKeysThrough(),
+                clock.inheritedThrough(),
                 principal);
     }
 }
