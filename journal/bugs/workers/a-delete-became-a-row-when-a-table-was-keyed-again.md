@@ -1,6 +1,6 @@
 # A delete became a row when a table was keyed again
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/24, keyed/80, K7.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/24, keyed/80, K7.
 
 Found by an independent test of keyed tables.
 
@@ -24,3 +24,5 @@ We tried to find a file that 30b91500 passes over. It reads each one that is lis
 A trimmed tombstone leaves nothing at all: the cut and the stores equal those of a log that had a transaction's marker there. Hence no later release can apply it.
 
 Refusing to key such a table would refuse every plain table whose log was ever trimmed. So `table upsert` warns whenever the log has lost records and no deletes were noted. The test is `KeyingAgainIT.keyingSaysThatItMayHaveMissedDeletes`.
+
+What was left open here [is fixed since](keying-missed-deletes-that-its-log-lacked.md).

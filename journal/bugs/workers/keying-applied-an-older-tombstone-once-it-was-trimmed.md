@@ -1,6 +1,6 @@
 # Keying applied an older tombstone once it was trimmed
 
-Date: 2027-01-09. Area: workers. Status: open. Ids: keyed/73, keyed/47.
+Date: 2027-01-09. Area: workers. Status: fixed. Ids: keyed/73, keyed/47.
 
 Found by an independent test of the fixes to keyed tables.
 
@@ -20,3 +20,5 @@ A noted delete of a key without rows also left no grave. Now it does.
 **Cost.** While such a table is plain, a range with tombstones is read once more for each such column.
 
 **Open** as `keyed/47`: the tombstone that an earlier release noted. No fix has been tried.
+
+What was left open here [is fixed since](keying-missed-deletes-that-its-log-lacked.md).

@@ -8,10 +8,11 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.Exits;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.PostgresServer;
-import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SetUpsert;
+import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -308,46 +309,43 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
     }
 
     @Test
-    void aClientThatWouldNoteNoDeleteCannotPublishATableThatWasMadePlain() throws Exception {
+    void aClientThatWouldMissDeletesCannotKeyAPlainTable() throws Exception {
         String table = "shop.fenced";
         createKeyed("fenced", 1, "{name: id, type: long, key: true}", "{}");
-        run("table upsert --off", table).text();
-        Publish publish = new Publish(TableName.parse(table), "log", 1, 1, List.of(LaneRange.of(0, 0, 1)), null);
-        for (int level = 14; level <= 15; level++) {
+        run("table upsert --off --forget-deletes", table).text();
+        SetUpsert keying = new SetUpsert(
+                TableName.parse(table),
+                table(table).schema().id(),
+                new UpsertSpec(List.of(), null, 0),
+                LaneVector.zeros(1));
+        for (int level = 17; level <= 18; level++) {
             HttpRequest request = HttpRequest.newBuilder(
                             cluster.nodes().get(0).url().resolve("/v1/commits"))
                     .header("Fedcat-Level", "" + level)
                     .header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Commit.of("ana", publish))))
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(Commit.of("ana", keying))))
                     .build();
             assertThat(HttpClient.newBuilder()
                             .version(HttpClient.Version.HTTP_1_1)
                             .build()
                             .send(request, HttpResponse.BodyHandlers.ofString())
                             .body())
-                    .contains(level == 14 ? "Upgrade this client" : "token");
+                    .contains(level == 17 ? "Upgrade this client" : "expected an edit");
         }
     }
 
     @Test
-    void aTrimmedTombstoneKeepsItsOrderForWhenItsTableIsKeyedAgain() throws Exception {
+    void keyingAppliesATombstoneByItsOrder() throws Exception {
         createKeyed("headed", 1, "{name: id, type: long, key: true}, {name: v, type: long}", "{v: record_header(v)}");
-        run("table upsert shop.headed --order-by v").text();
-        try (Producer<String, String> producer = producer();
-                Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
+        run("table upsert shop.headed --off --forget-deletes").text();
+        try (Producer<String, String> producer = producer()) {
             Stream.of("1", "2").forEach(id -> send(producer, withVersion(id, rowWithId(id), "3")));
-            producer.flush();
-            assertThat(publishedRows("headed")).hasSize(2);
-            run("table upsert shop.headed --off").text();
             send(producer, withVersion("1", null, "2"));
             Stream.of("2", "3").forEach(id -> send(producer, withVersion(id, null, "4")));
             producer.flush();
-            run("publisher --once shop.headed").text();
+            assertThat(publishedRows("headed")).hasSize(2);
             run("mover shop.headed --from log --to files --leave 0s --every 0s --once")
                     .text();
-            admin.deleteRecords(Map.of(new TopicPartition("headed", 0), RecordsToDelete.beforeOffset(5)))
-                    .all()
-                    .get();
             run("table upsert shop.headed --drop-duplicates --order-by v").text();
             Stream.of("2", "3").forEach(id -> send(producer, withVersion(id, rowWithId(id), "3")));
         }
@@ -362,29 +360,26 @@ class ChangeStreamsLongIT extends OnKafkaConnect {
     }
 
     @Test
-    void theDeletesOfATableThatWasPlainMeanwhileOutlastTheirRecords() throws Exception {
+    void keyingMissesNoTrimmedTombstoneUnasked() throws Exception {
         createKeyed("paused", 1, "{name: id, type: long, key: true}", "{}");
+        run("table upsert shop.paused --off --forget-deletes").text();
         try (Producer<String, String> producer = producer();
                 Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.address()))) {
-            Stream.of("1", "2", "3", "4").forEach(id -> send(producer, "paused", 0, id, rowWithId(id)));
-            producer.flush();
-            run("sql", "INSERT INTO shop.paused VALUES (5)").text();
-            assertThat(publishedRows("paused")).hasSize(5);
-            run("table upsert shop.paused --off").text();
-            send(producer, "paused", 0, "2", "{\"id\": 2, \"fedcat:op\": \"d\"}");
-            Stream.of("3", "4", "5", "6").forEach(id -> send(producer, "paused", 0, id, null));
-            send(producer, "paused", 0, "4", rowWithId("4"));
+            Stream.of("1", "2").forEach(id -> send(producer, "paused", 0, id, rowWithId(id)));
+            send(producer, "paused", 0, "2", null);
             producer.flush();
             run("publisher --once shop.paused").text();
-            run("sql", "INSERT INTO shop.paused VALUES (6)").text();
             run("mover shop.paused --from log --to files --leave 0s --every 0s --once")
                     .text();
-            admin.deleteRecords(Map.of(new TopicPartition("paused", 0), RecordsToDelete.beforeOffset(10)))
+            admin.deleteRecords(Map.of(new TopicPartition("paused", 0), RecordsToDelete.beforeOffset(3)))
                     .all()
                     .get();
         }
-        run("table upsert shop.paused --drop-duplicates").text();
-        assertThat(publishedRows("paused")).containsExactly("1", "4", "6");
+        assertThat(run("table upsert shop.paused --drop-duplicates").err())
+                .contains("no longer has all its records", "--rows-as-they-are");
+        assertThat(table("shop.paused").keyed()).isFalse();
+        run("table upsert shop.paused --rows-as-they-are").text();
+        assertThat(publishedRows("paused")).containsExactly("1", "2");
         run("verify shop.paused").text();
     }
 

@@ -100,7 +100,7 @@ class LayoutIT extends LoadedTables {
                 .text();
 
         run("schema rename-column " + table + " ts at").text();
-        run("table upsert --off", table).text();
+        run("table upsert --off --forget-deletes", table).text();
         assertThat(run("table show", table).text()).contains("Files are partitioned by hour(at), and sorted by port.");
         run("schema drop-column " + table + " at").text();
         assertThat(run("table show", table).text()).contains("Files are sorted by port.");

@@ -36,7 +36,7 @@ class UpsertCommandIT extends LoadedTables {
     @Test
     void aLoadedRowLosesToALaterRecord() throws IOException {
         create(COLUMNS, "upsert: {}").text();
-        run("table upsert --off", table).text();
+        run("table upsert --off --forget-deletes", table).text();
         run("load " + table, write("history.csv", "id,version,status\n" + FIRST + "\n"))
                 .text();
         ingest("1,1,shipped");
@@ -48,13 +48,14 @@ class UpsertCommandIT extends LoadedTables {
     }
 
     @Test
-    void deletesAreRememberedWhileTheTableIsPlainOrHasNoOrder() throws IOException {
+    void offGoesOneWay() throws IOException {
         createWithAnUpdateAndADelete();
-        run("table upsert --off", table).text();
-        run("table upsert", table).text();
+        assertThat(run("table upsert --off", table).err()).contains("--forget-deletes");
+        run("table upsert --off --forget-deletes", table).text();
+        assertThat(run("table upsert", table).err()).contains("keyed before", "--rows-as-they-are");
+        run("table upsert --rows-as-they-are", table).text();
         ingest("3,1,placed");
-        run("table upsert --order-by version", table).text();
-        ingest(FIRST);
+        assertThat(run("table upsert --order-by version", table).err()).contains("--forget-deletes");
         assertThat(rows()).containsExactly("1,shipped", "3,placed");
     }
 
@@ -70,9 +71,8 @@ class UpsertCommandIT extends LoadedTables {
 
     @Test
     void keyingATableAppliesTheDeletesThatItsLogHolds() throws IOException {
-        createWithAnUpdateAndADelete();
-        ingest("3,1,placed");
-        run("table upsert --off", table).text();
+        create(COLUMNS, "").text();
+        ingest(FIRST + "\n1,2,shipped\n3,1,placed");
         produce(
                 "{'id':1,'version':3,'fedcat:op':'d'}",
                 "{'id':2,'version':3,'fedcat:op':'d'}",

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
-import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.keyed.Rekeying;
@@ -176,7 +175,6 @@ class KeyHistoriesIT extends KeyedTables {
             assertAsPromised(histories);
             if (number == 1) {
                 moveAndFold();
-                turnOff();
                 Rekeying.apply(context(), ORDERED, Set.of());
                 publisher.close();
             }
@@ -201,9 +199,10 @@ class KeyHistoriesIT extends KeyedTables {
     }
 
     /** Left out are statements on the plain table. */
-    @Test
-    void aTableThatWasPlainForSomeRecordsEndsAsIfItHadStayedKeyed() {
-        create(ORDERED);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, LENGTH})
+    void aTableThatWasPlainForItsFirstRecordsEndsAsIfItHadAlwaysBeenKeyed(int plain) {
+        create(null);
         List<History> histories = IntStream.range(0, (int) Math.pow(Step.values().length, LENGTH))
                 .mapToObj(History::new)
                 .filter(history ->
@@ -212,12 +211,14 @@ class KeyHistoriesIT extends KeyedTables {
         for (int number = 0; number < LENGTH; number++) {
             int now = number;
             send(histories.stream().flatMap(history -> history.take(now)).toArray(String[]::new));
-            if (number == 0) {
-                Rekeying.turnOff(context(), false);
+            if (number == 1) {
+                moveAndFold();
+            }
+            if (number == plain - 1) {
+                Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
+                assertAsPromised(histories);
             }
         }
-        moveAndFold();
-        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
         assertThat(histories).hasSize(1296);
         assertAsPromised(histories);
         assertVerified();
@@ -260,48 +261,6 @@ class KeyHistoriesIT extends KeyedTables {
         sql("DELETE FROM @ WHERE id = 2");
         send(put(1, 1, "anew"));
         assertThat(rows()).containsExactly("1:anew");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keyingKeepsARowThatFollowedItsKeysDelete(boolean wasKeyed) {
-        UpsertSpec unordered = new UpsertSpec(List.of(), null, 0);
-        create(wasKeyed ? unordered : null);
-        sql("INSERT INTO @ VALUES (2, 1, 'first')");
-        send(put(1, 5, "old"), put(2, 5, "old"));
-        if (wasKeyed) {
-            sql("UPDATE @ SET status = 'mended'");
-            Rekeying.turnOff(context(), false);
-        }
-        send(delete(1, 0).replace("0", "null"), put(1, 1, "new"), delete(2, 0).replace("0", "null"));
-        Rekeying.apply(context(), wasKeyed ? unordered : ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
-        assertThat(rows()).containsExactly("1:new");
-    }
-
-    @Test
-    void keyingAppliesADeleteOfAnotherLaneAndOneWhoseRowWasUpdated() {
-        create(ORDERED);
-        send(put(1, 1, "a"), put(2, 1, "b"), put(3, 1, "c"));
-        Rekeying.turnOff(context(), false);
-        append(1, List.of(delete(1, 0).replace("0", "null")));
-        send(delete(2, 2), delete(3, 2));
-        sql("UPDATE @ SET status = 'mended' WHERE id = 2");
-        sql("DELETE FROM @ WHERE id = 3");
-        sql("INSERT INTO @ VALUES (3, 2, 'anew')");
-        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
-        assertThat(rows()).containsExactly("3:anew");
-    }
-
-    @Test
-    void aReplayWhileTheTableIsPlainRevivesNoRow() {
-        create(ORDERED);
-        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"), delete(1, 6), delete(4, 6), put(4, 6, "new"));
-        sql("DELETE FROM @ WHERE id IN (2, 3)");
-        sql("INSERT INTO @ VALUES (3, 1, 'anew')");
-        Rekeying.turnOff(context(), false);
-        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"));
-        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
-        assertThat(rows()).containsExactly("3:anew", "4:new");
     }
 
     /** A new turn joins the log again, which at a slow broker lasts until the next change. */

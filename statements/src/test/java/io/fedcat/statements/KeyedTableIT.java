@@ -23,7 +23,6 @@ import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.BadRecords;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.dead.DeadSet;
@@ -389,8 +388,8 @@ class KeyedTableIT extends KeyedTables {
         }
 
         assertThatThrownBy(new TableSalvager(context(), null)::salvage)
-                .hasMessageContaining("fedcat table upsert port.loads --off");
-        save(new SetUpsert(TABLE, table().schema().id(), null, LaneVector.EMPTY));
+                .hasMessageContaining("fedcat table upsert port.loads --off --forget-deletes");
+        Rekeying.turnOff(context());
         new TableSalvager(context(), null).salvage();
         assertThat(table().source("log").lanes().end().get(0)).isEqualTo(101);
     }

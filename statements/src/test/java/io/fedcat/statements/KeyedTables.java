@@ -15,7 +15,6 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SetBadRecords;
-import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.request.Commit;
@@ -190,10 +189,6 @@ abstract class KeyedTables {
         publisher.close();
         send();
         assertThat(publisher.obstacle()).isEmpty();
-    }
-
-    void turnOff() {
-        save(new SetUpsert(TABLE, table().schema().id(), null, LaneVector.EMPTY));
     }
 
     /** The first column of an answer, as text. */

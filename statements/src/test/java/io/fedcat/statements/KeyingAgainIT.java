@@ -2,9 +2,11 @@ package io.fedcat.statements;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.row.Row;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A table is made plain, its log is trimmed, and it is keyed again. A local log reads a header from a key that is named as the field is. */
+/** A plain table is keyed. A local log reads a header from a key that is named as the field is. */
 class KeyingAgainIT extends KeyedTables {
     private static final UpsertSpec UNORDERED = new UpsertSpec(List.of(), null, 0);
 
@@ -33,66 +35,64 @@ class KeyingAgainIT extends KeyedTables {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anUpdateKeepsNoDeletedKeyAndLosesNoLaterRow(boolean isTrimmed) {
-        create(UNORDERED);
-        Rekeying.turnOff(context(), false);
-        send(
-                put(1, 1, "a"),
-                delete(1, 2),
-                put(2, 1, "b"),
-                delete(2, 2),
-                put(2, 3, "later"),
-                delete(3, 2),
-                put(4, 1, "moves"),
-                delete(5, 2));
-        sql("UPDATE @ SET seq = 0");
-        sql("UPDATE @ SET status = upper(status)");
-        sql("UPDATE @ SET id = 5 WHERE id = 4");
-        keyAgain(UNORDERED, isTrimmed);
-        assertThat(rows()).containsExactly("2:LATER", "5:MOVES");
-        assertThat(warnings).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anInsertOutlastsAnEarlierDeleteOfAHigherOrder(boolean isTrimmed) {
-        create(ORDERED);
-        send(put(1, 5, "a"), put(2, 5, "b"));
-        Rekeying.turnOff(context(), false);
-        sql("INSERT INTO @ VALUES (2, 1, 'before')");
-        send(delete(1, 6), delete(2, 6));
-        sql("INSERT INTO @ VALUES (1, 1, 'after')");
-        sql("UPDATE @ SET status = upper(status)");
-        keyAgain(ORDERED, isTrimmed);
-        send(put(1, 5, "a"));
-        assertThat(rows()).containsExactly("1:AFTER");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soItDoesAReplayOfThatDelete(boolean isTrimmed) {
-        create(ORDERED);
-        send(delete(2, 20), delete(3, 20));
-        sql("INSERT INTO @ VALUES (3, 10, 'own')");
-        Rekeying.turnOff(context(), false);
-        send(put(1, 10, "a"), delete(1, 20), delete(4, 20));
-        sql("INSERT INTO @ VALUES (1, 10, 'own'), (2, 10, 'own'), (4, 10, 'own')");
-        send(delete(1, 20), delete(2, 20), delete(3, 20), delete(4, 21));
-        keyAgain(ORDERED, isTrimmed);
-        assertThat(rows()).containsExactly("1:own", "2:own", "3:own");
+    void aTableThatWasKeyedBeforeOrHadRowsDeletedIsKeyedOnlyAsItIs(boolean wasKeyed) {
+        create(wasKeyed ? ORDERED : null);
+        send(put(1, 1, "a"), put(2, 1, "b"));
+        if (wasKeyed) {
+            send(delete(3, 5));
+            Rekeying.turnOff(context());
+            assertThat(table().edits().ofGraves()).isEmpty();
+        }
+        sql("DELETE FROM @ WHERE id = 2");
+        send(put(1, 2, "later"));
+        assertRefused(ORDERED, "keyed before, or that rows were updated or deleted");
+        keyAsItIs(ORDERED);
+        assertThat(rows()).containsExactly("1:later");
     }
 
     @Test
-    void anUpdateKeepsNoReplayOfARememberedDeletesRowUnlessItChangesItsOrder() {
-        create(ORDERED);
-        send(delete(1, 20), delete(2, 20), delete(3, 20), put(3, 20, "c"));
-        Rekeying.turnOff(context(), false);
-        send(put(1, 10, "a"), put(2, 30, "b"));
-        sql("UPDATE @ SET seq = 5 WHERE id = 2");
-        sql("UPDATE @ SET status = upper(status)");
-        sql("UPDATE @ SET status = status || '!'");
-        keyAgain(ORDERED, false);
-        assertThat(rows()).containsExactly("2:B!", "3:C!");
+    void soIsOneWhoseLogWasTrimmed() {
+        create(null);
+        send(put(1, 5, "a"), put(2, 5, "b"), delete(1, 6));
+        trim();
+        assertRefused(ORDERED, "no longer has all its records");
+        keyAsItIs(ORDERED);
+        assertThat(query("SELECT concat_ws(':', id, seq, status) FROM @ ORDER BY id"))
+                .containsExactly("1:6", "2:5:b");
+    }
+
+    @Test
+    void andOneThatHasHadAnotherLog() {
+        create(null);
+        send(put(1, 5, "a"), delete(1, 6));
+        moveAndFold();
+        publisher.close();
+        save(new DetachSource(TABLE, table().schema().id(), "log"));
+        assertRefused(ORDERED, "another source");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteThatThePlainTableShowsAsItsKeysLatestRowLeavesNone(boolean hasMoved) {
+        create(null);
+        send(put(1, 5, "a"), delete(1, 6), delete(2, 4), put(2, 5, "b"));
+        if (hasMoved) {
+            moveAndFold();
+        }
+        keyAsItIs(ORDERED);
+        assertThat(rows()).containsExactly("2:b");
+        moveAndFold();
+        assertVerified();
+    }
+
+    @Test
+    void anInsertStaysOnlyIfItsOrderTellsThatItFollowsItsKeysDelete() {
+        create(null);
+        sql("INSERT INTO @ VALUES (1, 7, 'own'), (2, 1, 'own')");
+        send(delete(1, 6), delete(2, 2), put(2, 3, "later"));
+        assertRefused(UNORDERED, "a statement has inserted");
+        key(ORDERED);
+        assertThat(rows()).containsExactly("1:own", "2:later");
     }
 
     @Test
@@ -111,34 +111,37 @@ class KeyingAgainIT extends KeyedTables {
         }
         RowChanges changes = update.build();
         new Editor(context()).apply(() -> changes);
-        keyAgain(UNORDERED, false);
+        keyAsItIs(UNORDERED);
         assertThat(query("SELECT status || count(*) FROM @ GROUP BY status")).containsExactly("shipped600");
     }
 
     @Test
-    void aTrimmedDeleteTakesTheEarlierRowsOfOtherLanes() {
-        create(UNORDERED);
-        Rekeying.turnOff(context(), false);
-        append(1, List.of(put(1, 1, "an earlier round")));
-        send();
-        append(1, List.of(sentAt(10, put(2, 1, "sent before")), sentAt(30, put(3, 1, "sent after"))));
-        send(delete(1, 2), sentAt(20, delete(2, 2)), sentAt(20, delete(3, 2)), delete(4, 2));
-        append(1, List.of(put(4, 1, "a later round")));
-        send();
-        keyAgain(UNORDERED, true);
-        assertThat(rows()).containsExactly("3:sent after", "4:a later round");
+    void aDeleteTakesTheRowsOfOtherLanesThatWereSentBeforeIt() {
+        create(null);
+        append(1, List.of(sentAt(10, put(1, 1, "sent before")), sentAt(30, put(2, 1, "sent after"))));
+        send(sentAt(20, delete(1, 2)), sentAt(20, delete(2, 2)));
+        moveAndFold();
+        key(UNORDERED);
+        assertThat(rows()).containsExactly("2:sent after");
         assertThat(warnings).isEmpty();
     }
 
     @Test
+    void withoutTimestampsOnlyAnOrderTellsThat() {
+        create(null);
+        append(1, List.of(put(1, 1, "older"), put(2, 3, "newer")));
+        send(delete(1, 2), delete(2, 2));
+        assertRefused(UNORDERED, "different lanes");
+        key(ORDERED);
+        assertThat(rows()).containsExactly("2:newer");
+    }
+
+    @Test
     void aRowThatMayBeAReplayIsSetAside() {
-        create(ORDERED);
+        create(null);
         send(put(1, 5, "a"), delete(1, 5));
-        Rekeying.turnOff(context(), false);
         send(put(1, 5, "a"), put(2, 5, "b"), delete(2, 5), put(2, 5, "b"), delete(3, 5), put(3, 5, "new"));
-        keyAgain(ORDERED, true);
-        Rekeying.turnOff(context(), false);
-        keyAgain(ORDERED, true);
+        key(ORDERED);
 
         List<String> kept = new ArrayList<>();
         new KeptBadRecords(context())
@@ -152,28 +155,33 @@ class KeyingAgainIT extends KeyedTables {
         assertThat(warnings).singleElement().asString().contains("2 of the dropped rows", "bad-records");
     }
 
-    @Test
-    void keyingSaysThatItMayHaveMissedDeletes() {
-        create(null);
-        send(put(1, 5, "a"), delete(1, 6));
-        keyAgain(ORDERED, true);
-        assertThat(warnings).singleElement().asString().contains("noted no deletes");
+    private void assertRefused(UpsertSpec upsert, String cause) {
+        List<String> before = rows();
+        assertThatThrownBy(() -> key(upsert)).hasMessageContaining(cause).hasMessageContaining("--rows-as-they-are");
+        assertThat(table().keyed()).isFalse();
+        assertThat(rows()).containsExactlyInAnyOrderElementsOf(before);
     }
 
-    private void keyAgain(UpsertSpec upsert, boolean isTrimmed) {
-        if (isTrimmed) {
-            moveAndFold();
-            Source log = table().source("log");
-            try (Collector collector = new Collector(context(), Duration.ZERO)) {
-                await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
-                    collector.round();
-                    return stores.log(table(), log)
-                            .heldFrom(2)
-                            .equals(Optional.of(log.lanes().end()));
-                });
-            }
+    private void trim() {
+        moveAndFold();
+        Source log = table().source("log");
+        try (Collector collector = new Collector(context(), Duration.ZERO)) {
+            await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
+                collector.round();
+                return stores.log(table(), log)
+                        .heldFrom(2)
+                        .equals(Optional.of(log.lanes().end()));
+            });
         }
+    }
+
+    private void key(UpsertSpec upsert) {
         Rekeying.apply(context(), upsert, Set.of(Rekeying.Loss.DUPLICATES), warnings::add);
+        assertVerified();
+    }
+
+    private void keyAsItIs(UpsertSpec upsert) {
+        Rekeying.apply(context(), upsert, Set.of(Rekeying.Loss.DUPLICATES, Rekeying.Loss.PAST), warnings::add);
         assertVerified();
     }
 

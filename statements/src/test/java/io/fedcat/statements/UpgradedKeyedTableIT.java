@@ -1,6 +1,7 @@
 package io.fedcat.statements;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SchemaEdit;
@@ -57,55 +58,18 @@ class UpgradedKeyedTableIT extends KeyedTables {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theDeletesOutlastATimeWithoutTheirOrder(boolean plain) {
+    void aTimeWithoutTheirOrderEndsTheDeletesOnlyWithConsent(boolean plain) {
         create(ORDERED);
         send(put(1, 5, "a"), delete(1, 6));
         upgrade();
         if (plain) {
-            Rekeying.turnOff(context(), false);
+            Rekeying.turnOff(context());
         } else {
             Rekeying.apply(context(), new UpsertSpec(List.of(), null, 0), Set.of());
         }
-        Rekeying.apply(context(), ORDERED, Set.of());
-        send(put(1, 5, "a"));
-        assertThat(rows()).isEmpty();
-    }
-
-    /** A release of level 14 refuses to key a table that has a file of graves of another order, but not for one of no order. */
-    @Test
-    void aTableThatIsMadePlainAtLevel14NotesDeletesInFilesThatSeemToHaveNoOrder() {
-        client.cluster().raiseLevel(FormatLevel.LEVEL_14).join();
-        create(ORDERED);
-        send(put(1, 5, "a"), put(2, 5, "b"), put(3, 5, "c"));
-        Rekeying.turnOff(context(), false);
-        send(delete(1, 6));
-        assertThat(table().edits().ofGraves())
-                .isNotEmpty()
-                .allMatch(file -> file.path().matches(".*\\.o\\.\\d+\\.crc32c-.*"));
-
-        upgrade();
-        send(delete(2, 6));
-        assertThat(table().edits().ofGraves()).anyMatch(file -> file.path().contains(".o0-0-0."));
-        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.DUPLICATES));
-        assertThat(rows()).containsExactly("3:c");
-        assertThat(table().edits().ofGraves()).hasSize(1);
-    }
-
-    /** A release of level 13 cannot read a file of noted deletes. */
-    @Test
-    void aTableThatIsMadePlainAtLevel13NotesNoDeletes() {
-        create(ORDERED);
-        Rekeying.turnOff(context(), false);
-        assertThat(table().edits().ofGraves()).isEmpty();
-    }
-
-    @Test
-    void aTableThatIsMadePlainAtLevel13KeepsItsDeletesForTheSameOrder() {
-        create(ORDERED);
-        send(put(1, 5, "a"), delete(1, 6));
-        Rekeying.turnOff(context(), false);
-        Rekeying.apply(context(), ORDERED, Set.of());
-        send(put(1, 5, "a"));
+        assertThatThrownBy(() -> Rekeying.apply(context(), ORDERED, Set.of()))
+                .hasMessageContaining(plain ? "--rows-as-they-are" : "--forget-deletes");
+        Rekeying.apply(context(), ORDERED, Set.of(plain ? Rekeying.Loss.PAST : Rekeying.Loss.DELETES));
         assertThat(rows()).isEmpty();
     }
 

@@ -6,6 +6,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.propose.LogSample;
 import io.fedcat.stores.propose.Proposal;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +31,13 @@ final class ProposalOptions {
     String topic;
 
     @Option(
+            names = "--connector",
+            paramLabel = "URL",
+            description = "Check the Debezium connector that writes that topic, as http://HOST:8083/connectors/NAME.")
+    @Nullable
+    URI connector;
+
+    @Option(
             names = "--from-iceberg",
             paramLabel = "METADATA",
             description = "Only print a definition that fits an Iceberg table. Name it as for attach-iceberg.")
@@ -44,7 +52,12 @@ final class ProposalOptions {
     String warehouse = "";
 
     boolean areGiven() {
-        return table != null || topic != null || iceberg != null || rest != null || !warehouse.isEmpty();
+        return table != null
+                || topic != null
+                || connector != null
+                || iceberg != null
+                || rest != null
+                || !warehouse.isEmpty();
     }
 
     /** @param terminal is told what to check, and what to do next */
@@ -53,7 +66,7 @@ final class ProposalOptions {
         if (table != null && topic != null && iceberg == null && rest == null) {
             return fromTopic(table, topic, note);
         }
-        if (table != null && iceberg != null && topic == null) {
+        if (table != null && iceberg != null && topic == null && connector == null) {
             return fromIceberg(table, iceberg, note);
         }
         throw misuse();
@@ -63,7 +76,10 @@ final class ProposalOptions {
         return ExitCode.USAGE.failure("expected either --file, or a TABLE with one of --from-topic and --from-iceberg");
     }
 
-    private static Proposed fromTopic(TableName table, String topic, Consumer<String> note) {
+    private Proposed fromTopic(TableName table, String topic, Consumer<String> note) {
+        if (connector != null) {
+            ConnectorSettings.check(connector, note);
+        }
         LogSample sample = Stores.sampleLog(topic);
         if (sample.valueFields().isEmpty()) {
             throw ExitCode.FAILED.failure(
@@ -73,6 +89,9 @@ final class ProposalOptions {
         }
         Proposal proposal = Proposal.of(sample);
         proposal.remarks().forEach(note);
+        if (connector == null && proposal.upsert() != null) {
+            note.accept(ConnectorSettings.UNCHECKED);
+        }
         if (sample.bad() > 0) {
             note.accept("%s could not be read, so the definition sets bad records aside. The first: %s"
                     .formatted(Text.count(sample.bad(), "record"), sample.reason()));

@@ -64,7 +64,12 @@ final class UpsertOptions {
             description = "Forget the remembered deletes, so that any record can bring their keys back.")
     boolean forgetsDeletes;
 
-    @Option(names = "--off", description = "Let each later record add a row again.")
+    @Option(
+            names = "--rows-as-they-are",
+            description = "Key exactly the rows that a plain table shows, and apply none of its earlier deletes.")
+    boolean takesRowsAsTheyAre;
+
+    @Option(names = "--off", description = "Let each later record add a row again. It needs --forget-deletes.")
     boolean off;
 
     Result apply(WorkerContext context, Consumer<String> warn) {
@@ -73,12 +78,17 @@ final class UpsertOptions {
             if (debezium != null
                     || nulls != null
                     || dropsDuplicates
+                    || takesRowsAsTheyAre
                     || rememberDeletes != 0
                     || dropsOrder
                     || !orderBy.isEmpty()) {
-                throw ExitCode.USAGE.failure("expected --off alone, or with --forget-deletes; found other options too");
+                throw ExitCode.USAGE.failure("expected --off with only --forget-deletes; found other options too");
             }
-            Rekeying.turnOff(context, forgetsDeletes);
+            if (!forgetsDeletes) {
+                throw ExitCode.USAGE.failure(
+                        "expected --forget-deletes beside --off, since a plain table neither remembers nor applies deletes; found none. Nothing was changed");
+            }
+            Rekeying.turnOff(context);
             return new Result(name, false, 0);
         }
         UpsertSpec upsert = laidOver(new TableClient(context).table().schema());
@@ -88,6 +98,9 @@ final class UpsertOptions {
         }
         if (forgetsDeletes) {
             accepted.add(Rekeying.Loss.DELETES);
+        }
+        if (takesRowsAsTheyAre) {
+            accepted.add(Rekeying.Loss.PAST);
         }
         long duplicates = Rekeying.apply(context, upsert, accepted, warn);
         if (duplicates > 0 && !dropsDuplicates) {

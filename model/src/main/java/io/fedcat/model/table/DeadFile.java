@@ -32,17 +32,9 @@ public record DeadFile(String path, long origins) {
     /** In the name of a file of bad records' origins. */
     public static final String SCREENED = ".screened";
 
-    /** The release of level 14 takes such a file for one of no order, which it drops. One of an unknown order would make it refuse to key the table. */
-    public static final String NOTED_AT_LEVEL_14 = ".noted.o";
-
     /** Only publishers absorb such a file, and they absorb no other. So they and other edits never refuse each other. */
     public boolean wasScreened() {
         return path.contains(SCREENED);
-    }
-
-    /** Whether it holds the deletes that a table has noted since it was made plain. Its name then has one of these in place of an order. */
-    public boolean holdsNotedDeletes() {
-        return holdsGraves() && (path.contains(".o0-0-0.") || path.contains(NOTED_AT_LEVEL_14));
     }
 
     /** Such a file has no origins, and only a keyed table's writers read it. */

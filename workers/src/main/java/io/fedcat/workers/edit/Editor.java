@@ -113,8 +113,7 @@ public final class Editor {
     private Optional<RowChanges> ifUncorrected(RowChanges changes, Table now) {
         return Correctable.anyOf(context.stores(), changes, now)
                 ? Optional.empty()
-                : Optional.of(new RowChanges(
-                        changes.read(), now.changedAt(), changes.killed(), changes.added(), changes.replaced()));
+                : Optional.of(new RowChanges(changes.read(), now.changedAt(), changes.killed(), changes.added()));
     }
 
     private Optional<Problem> commit(
@@ -142,7 +141,7 @@ public final class Editor {
                 killed,
                 LaterSchema.addedRows(changes, table),
                 killed.isEmpty() ? 0 : changes.version(),
-                keys.graves(staged)));
+                keys.graves()));
         all.addAll(alongside.get());
         long rows = Math.max(killed.size(), changes.addedRows());
         String what = "an edit of " + rows + " rows";

@@ -29,9 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the cut's
  * @param killed the rows that are deleted, and the old versions of those that are updated
  * @param added the new rows and versions, with all of the table's columns
- * @param replaced by the number of a new version among those, its old one. Only a plain table with key columns has them.
  */
-public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added, OldVersions replaced) {
+public record RowChanges(Table read, long version, DeadSet killed, List<Batch> added) {
     /** They are held in the heap, and written while corrections wait. */
     public static final int MAX_ADDED = 1_000_000;
 
@@ -57,7 +56,7 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
         private final DeadSet.Builder killed = new DeadSet.Builder();
         private final List<Batch> added = new ArrayList<>();
         private final List<Row> waiting = new ArrayList<>();
-        private OldVersions replaced = new OldVersions();
+        private final OldVersions replaced = new OldVersions();
         private final boolean mayBeKeyedLater;
         private long rows;
         private long bytes;
@@ -98,7 +97,7 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
             if (byAge.length > 0) {
                 reorder(byAge);
             }
-            return new RowChanges(read, version, killed.build(), List.copyOf(added), replaced);
+            return new RowChanges(read, version, killed.build(), List.copyOf(added));
         }
 
         private void reorder(int[] numbers) {
@@ -108,16 +107,10 @@ public record RowChanges(Table read, long version, DeadSet killed, List<Batch> a
                 byFirstRow.put(count, batch);
                 count += batch.size();
             }
-            OldVersions before = replaced;
-            replaced = new OldVersions();
             added.clear();
             bytes = 0;
             for (int next = 0; next < numbers.length; next++) {
                 Map.Entry<Integer, Batch> from = requireNonNull(byFirstRow.floorEntry(numbers[next]));
-                Origin old = before.of(numbers[next]);
-                if (old != null) {
-                    replaced.put(next, old);
-                }
                 keep(from.getValue().row(numbers[next] - from.getKey()).values());
             }
             pack();

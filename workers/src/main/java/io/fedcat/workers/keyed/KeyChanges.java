@@ -21,7 +21,6 @@ import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.edit.RowChanges;
-import io.fedcat.workers.edit.StagedEdit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -79,10 +78,8 @@ public final class KeyChanges {
         }
     }
 
-    public Graves graves(StagedEdit staged) {
-        return PlainDeletes.areNoted(staged.table()) && !changes.added().isEmpty()
-                ? PlainStatements.notesOf(stores, changes, staged)
-                : graves;
+    public Graves graves() {
+        return graves;
     }
 
     /**

@@ -45,7 +45,7 @@ public final class OldVersions {
         positions[number] = old.position();
     }
 
-    public @Nullable Origin of(int number) {
+    private @Nullable Origin of(int number) {
         return (number >= inLane.length || inLane[number] == NONE)
                 ? null
                 : lanes.get(inLane[number]).plus(positions[number]);

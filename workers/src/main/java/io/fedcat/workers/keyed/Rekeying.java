@@ -1,6 +1,5 @@
 package io.fedcat.workers.keyed;
 
-import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
@@ -10,18 +9,20 @@ import io.fedcat.model.change.UpsertSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.DeadFile;
+import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.KeyedDefinition;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.stores.key.Graves;
-import io.fedcat.stores.key.NotedDelete;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.edit.EditTurn;
 import io.fedcat.workers.edit.StagedEdit;
@@ -31,10 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Makes a table keyed, or changes how it is. The table publishes nothing and takes no statement while its keys are read. */
 public final class Rekeying {
@@ -46,7 +45,9 @@ public final class Rekeying {
         /** The rows that are not their key's latest. */
         DUPLICATES,
         /** All remembered deletes. */
-        DELETES
+        DELETES,
+        /** All deletes that a plain table has had. Its rows are keyed as they are. */
+        PAST
     }
 
     private Rekeying() {}
@@ -59,7 +60,7 @@ public final class Rekeying {
         return apply(context, upsert, accepted, warning -> {});
     }
 
-    /** @param warn is told what could not be decided, once the table is keyed */
+    /** @param warn is told of rows that were set aside, once the table is keyed */
     public static long apply(WorkerContext context, UpsertSpec upsert, Set<Loss> accepted, Consumer<String> warn) {
         TableClient catalog = new TableClient(context);
         catalog.level().require(upsert.level(), upsert.nulls() == null ? "a keyed table" : "--nulls");
@@ -68,29 +69,21 @@ public final class Rekeying {
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .map(Source::name)
                 .findAny();
-        if (upsert.orderBy().isEmpty() && !accepted.contains(Loss.DELETES)) {
-            nameTheOrderOfGraves(context);
-        }
         Optional<Turn> publishing = log.map(name -> Turn.seize(context, name, ClaimKind.WRITE));
         try (EditTurn turn = EditTurn.await(context, first)) {
             StagedEdit staged = turn.begin();
             Table table = staged.table();
             Table keyed = keyed(table, upsert);
-            List<DeadFile> forgotten = accepted.contains(Loss.DELETES)
-                    ? table.edits().ofGraves()
-                    : Stream.concat(
-                                    requireSameOrder(GraveFiles.of(context.stores(), keyed), table).stream(),
-                                    PlainDeletes.filesOf(table).stream())
-                            .toList();
+            List<DeadFile> forgotten = forgottenBy(keyed, table, accepted);
             Graves graves = Graves.of(keyed.schema());
-            Doubts doubts = new Doubts();
-            DeadSet losers = Duplicates.of(
-                    context.stores(), keyed, !table.keyed(), !accepted.contains(Loss.DELETES), graves, doubts);
+            Replays replays = new Replays();
+            DeadSet losers = table.keyed()
+                    ? Duplicates.of(context.stores(), keyed, (key, row) -> false)
+                    : losersOfPlain(context, table, keyed, !accepted.contains(Loss.PAST), graves, replays);
             if (!losers.isEmpty() && !accepted.contains(Loss.DUPLICATES)) {
                 return losers.size();
             }
-            List<String> warnings = doubts.warnings(context.stores(), table);
-            DeadSet setAside = doubts.setAside(context.stores(), table, turn.token());
+            DeadSet setAside = replays.setAside(context.stores(), table, turn.token());
             if (!setAside.isEmpty()) {
                 // An edit kills either bad records or other rows.
                 save(turn, List.of(staged.settingAside(setAside)), setAside.size(), setAside.size() + " bad records");
@@ -114,7 +107,10 @@ public final class Rekeying {
                     List.of(edit, new SetUpsert(table.name(), edit.schemaId(), upsert, end)),
                     losers.size(),
                     "keyed the table");
-            warnings.forEach(warn);
+            if (!setAside.isEmpty()) {
+                warn.accept("%s of the dropped rows may be new. 'fedcat bad-records' lists them"
+                        .formatted(setAside.size()));
+            }
             return losers.size();
         } finally {
             publishing.ifPresent(Turn::close);
@@ -122,35 +118,22 @@ public final class Rekeying {
     }
 
     /**
-     * Makes a table plain. Unless it forgets its deletes, it keeps those that it remembers, and from format level 14 on
-     * {@linkplain PlainDeletes notes} the later ones.
+     * Makes a table plain, and forgets its deletes.
      *
      * @throws CatalogException if the catalog refuses it
      */
-    public static void turnOff(WorkerContext context, boolean forgetsDeletes) {
+    public static void turnOff(WorkerContext context) {
         TableClient catalog = new TableClient(context);
-        if (!forgetsDeletes) {
-            nameTheOrderOfGraves(context);
-        }
         Table first = catalog.table();
-        boolean notes = !forgetsDeletes
-                && first.keyed()
-                && first.schema().recordFormat() == Upsert.Format.PLAIN
-                && catalog.level().has(FormatLevel.LEVEL_14);
-        if (!notes && (!forgetsDeletes || first.edits().ofGraves().isEmpty())) {
+        if (first.editStore().isEmpty()) {
             catalog.save(List.of(new SetUpsert(first.name(), first.schema().id(), null, LaneVector.EMPTY)));
             return;
         }
         try (EditTurn turn = EditTurn.await(context, first)) {
             StagedEdit staged = turn.begin();
             Table table = staged.table();
-            Edit edit = staged.killing(DeadSet.NONE)
-                    .withGraves(
-                            notes
-                                    ? PlainDeletes.begin(
-                                            context.stores(), with(table, null), turn.token(), catalog.level())
-                                    : null,
-                            notes ? PlainDeletes.filesOf(table) : table.edits().ofGraves());
+            Edit edit =
+                    staged.killing(DeadSet.NONE).withGraves(null, table.edits().ofGraves());
             save(
                     turn,
                     List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),
@@ -159,30 +142,34 @@ public final class Rekeying {
         }
     }
 
-    /** For a table that is about to lose its order, which alone says what the graves of the release of format level 13 go by. */
-    private static void nameTheOrderOfGraves(WorkerContext context) {
-        TableClient catalog = new TableClient(context);
-        Predicate<Table> hasUnnamed = table -> table.keyed()
-                && GraveFiles.of(context.stores(), table).inForce().stream()
-                        .anyMatch(file -> GraveFiles.of(context.stores(), table)
-                                .store()
-                                .orderOfGraves(file)
-                                .isEmpty());
-        Table first = catalog.table();
-        if (!hasUnnamed.test(first)) {
-            return;
+    private static DeadSet losersOfPlain(
+            WorkerContext context,
+            Table plain,
+            Table keyed,
+            boolean appliesItsDeletes,
+            Graves graves,
+            Replays replays) {
+        Stores stores = context.stores();
+        if (appliesItsDeletes) {
+            PlainPast.requireInItsLog(stores, keyed);
         }
-        try (EditTurn turn = EditTurn.await(context, first)) {
-            StagedEdit staged = turn.begin();
-            GraveFiles files = GraveFiles.of(context.stores(), staged.table());
-            Graves all = files.before(Graves.of(staged.table().schema()), files.inForce());
-            save(
-                    turn,
-                    List.of(staged.killing(DeadSet.NONE)
-                            .withGraves(files.write(turn.token(), all, catalog.level()), files.inForce())),
-                    0,
-                    "rewrote the remembered deletes");
+        UnappliedDeletes deletes = new UnappliedDeletes(stores, plain, keyed, appliesItsDeletes);
+        Set<String> sources = ConcurrentHashMap.newKeySet();
+        DeadSet duplicates = Duplicates.of(stores, keyed, (key, row) -> {
+            if (!sources.contains(row.origin().source())) {
+                sources.add(row.origin().source());
+            }
+            return deletes.takes(key, row);
+        });
+        DeadSet deleted = deletes.judge(graves, replays);
+        if (appliesItsDeletes) {
+            // A collector may have trimmed the log just before it was read.
+            PlainPast.requireInItsLog(stores, keyed);
+            sources.removeIf(
+                    name -> name.equals(Edits.SOURCE) || plain.find(name).isPresent());
+            PlainPast.requireNoFormerLog(new TableClient(context), plain, sources);
         }
+        return duplicates.plus(deleted);
     }
 
     private static void save(EditTurn turn, List<Change> changes, long rows, String what) {
@@ -191,23 +178,21 @@ public final class Rekeying {
         });
     }
 
-    /** A table without an order keeps its graves for when it has theirs again. It gives the files of no order, which hold no delete. */
-    private static List<DeadFile> requireSameOrder(GraveFiles files, Table before) {
-        if (files.orderBy().isEmpty()
-                || before.schema().orderColumns().equals(files.table().schema().orderColumns())) {
-            return List.of();
+    /** Graves count only in the order that wrote them, and only while no delete has passed them by. */
+    private static List<DeadFile> forgottenBy(Table keyed, Table before, Set<Loss> accepted) {
+        List<Column> order = keyed.schema().orderColumns();
+        if (before.keyed() && !accepted.contains(Loss.DELETES)) {
+            if (before.schema().orderColumns().equals(order)) {
+                return List.of();
+            }
+            if (!order.isEmpty() && !before.edits().dead().isEmpty()) {
+                throw ErrorCode.BAD_SCHEMA.exception(
+                        "expected the order by which %s remembers its deletes; found another. Nothing was changed."
+                                + " To go on, add --forget-deletes. A replay can then bring their rows back",
+                        before.name());
+            }
         }
-        List<DeadFile> others = before.edits().ofGraves().stream()
-                .filter(file -> !files.store().orderOfGraves(file).equals(Optional.of(files.orderBy())))
-                .filter(file -> !files.store().orderOfGraves(file).equals(Optional.of(NotedDelete.ORDER_BY)))
-                .toList();
-        if (others.stream().anyMatch(file -> !files.store().orderOfGraves(file).equals(Optional.of(List.of())))) {
-            throw ErrorCode.BAD_SCHEMA.exception(
-                    "expected the order by which %s remembers its deletes; found that this may be another. Nothing was changed."
-                            + " To go on, add --forget-deletes. A replay can then bring their rows back",
-                    before.name());
-        }
-        return others;
+        return before.edits().ofGraves();
     }
 
     /** Moves the columns that lie where one format has them by default to where the other has them. */
@@ -239,7 +224,7 @@ public final class Rekeying {
         return keyed;
     }
 
-    static Table with(Table table, @Nullable Upsert upsert) {
+    private static Table with(Table table, Upsert upsert) {
         Schema schema = table.schema();
         return table.with(
                 table.changedAt(), new Schema(schema.id(), schema.columns(), upsert, schema.layout()), table.sources());

@@ -1,333 +1,226 @@
 package io.fedcat.workers.keyed;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.schema.Upsert;
 import io.fedcat.model.table.Author;
-import io.fedcat.model.table.Edits;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.key.Grave;
-import io.fedcat.stores.key.GraveMap;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
-import io.fedcat.stores.key.KeyMap;
-import io.fedcat.stores.key.NotedDelete;
+import io.fedcat.stores.key.Mark;
 import io.fedcat.stores.key.Order;
+import io.fedcat.stores.key.Precedence;
 import io.fedcat.stores.key.Version;
+import io.fedcat.stores.row.ChangeOp;
 import io.fedcat.stores.row.Origin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The deletes that arrived while a table was plain, as its publishers have noted them and as far as its log holds them. */
+/** The deletes in the log of a plain table that is being keyed, and the rows of their keys. */
 final class UnappliedDeletes {
-    /**
-     * @param record null if the log no longer has it
-     * @param wasEdited whether a statement has killed the row that it was shown as
-     * @param mayHaveAnOrder whether it is a tombstone whose order is lost
-     */
-    private record Delete(
-            Key key,
-            @Nullable NotedDelete noted,
-            @Nullable Origin record,
-            Order order,
-            boolean wasEdited,
-            boolean mayHaveAnOrder) {}
+    private record History(List<Version> deletes, List<Version> rows) {
+        Stream<Version> all() {
+            return Stream.concat(deletes.stream(), rows.stream());
+        }
+    }
+
+    /** @param replays the rows that a publisher would have set aside */
+    private record Outcome(@Nullable Version row, @Nullable Grave grave, Order taken, List<Version> replays) {}
 
     private final Stores stores;
     private final Table table;
-    private final DeleteNotes notes;
-    private final GraveMap remembered;
-    private final Graves graves;
-    private final DeadSet.Builder losers;
-    private final Doubts doubts;
+    private final boolean appliesAll;
+    private final Comparator<Version> byAge;
+    private final Map<Key, History> histories = new LinkedHashMap<>();
 
-    /** Those that must be compared with each row of their key. */
-    private final Map<Key, List<Delete>> open = new HashMap<>();
+    /** The deletes that are no tombstones. A plain table shows each as a row. */
+    private final DeadSet shown;
 
-    private Map<Origin, Long> timestamps = Map.of();
-
-    /** It adds to the graves, the losers and the doubts. */
-    UnappliedDeletes(
-            Stores stores,
-            Table table,
-            DeleteNotes notes,
-            GraveMap remembered,
-            Graves graves,
-            DeadSet.Builder losers,
-            Doubts doubts) {
+    /**
+     * @param keyed with the schema that it is to have
+     * @param appliesAll if not, only those count that the plain table shows, and only if one is its key's latest row
+     */
+    UnappliedDeletes(Stores stores, Table plain, Table keyed, boolean appliesAll) {
         this.stores = stores;
-        this.table = table;
-        this.notes = notes;
-        this.remembered = remembered;
-        this.graves = graves;
-        this.losers = losers;
-        this.doubts = doubts;
-        notes.deletes()
-                .forEach((key, deletes) -> deletes.forEach(delete -> {
-                    Optional<Order> order = delete.isARow() ? Optional.of(Order.NONE) : notes.orderOf(key, delete);
-                    openOf(key).add(new Delete(key, delete, null, order.orElse(Order.NONE), false, order.isEmpty()));
-                }));
-    }
-
-    /**
-     * Reads the log. A delete that shares a lane with all its key's rows, of which the last ranks highest, is applied at once.
-     *
-     * @param outOfTurn has the keys whose rows are not so
-     */
-    void gather(KeyMap winners, KeyMap outOfTurn) {
-        DeadSet dead = stores.deadRows().of(table);
-        LogDeletes.forEach(stores, table, LogDeletes.Reach.PUBLISHED, (key, delete) -> {
-            Origin at = delete.origin();
-            Optional<Delete> same = open.getOrDefault(key, List.of()).stream()
-                    .filter(other -> other.noted != null && other.noted.isAt(at))
-                    .findAny();
-            if (notes.wasThereWhenKeyed(at) || (same.isEmpty() && dead.contains(at))) {
-                return;
-            }
-            Version row = winners.get(key);
-            if (same.isPresent()
-                    || (row != null
-                            && (outOfTurn.get(key) != null
-                                    || (delete.order().isKnown() && !row.order().isKnown())
-                                    || LogDeletes.followsInALane(at, row.origin())
-                                            .isEmpty()))) {
-                openOf(key).removeIf(other -> other.noted != null && other.noted.isAt(at));
-                openOf(key)
-                        .add(new Delete(
-                                key,
-                                same.map(Delete::noted).orElse(null),
-                                at,
-                                delete.order(),
-                                dead.contains(at),
-                                false));
-                return;
-            }
-            bury(key, delete.order());
-            if (row != null && LogDeletes.follows(delete, row).orElseThrow()) {
-                losers.add(row.origin());
-            }
-        });
-    }
-
-    /**
-     * Reads the rows of the keys that are still open.
-     *
-     * @param counts tells the rows that may stay
-     * @return those that stay although they rank below another
-     */
-    DeadSet judge(Comparator<Version> byAge, BiPredicate<Key, Version> counts) {
-        DeadSet.Builder spared = new DeadSet.Builder();
-        if (open.isEmpty()) {
-            return spared.build();
-        }
-        Map<Key, List<Version>> rowsByKey = new HashMap<>();
-        open.keySet().forEach(key -> rowsByKey.put(key, new ArrayList<>(2)));
-        LiveRows live = LiveRows.keysOf(stores, table);
-        live.forAll(live.eachKey((key, row) -> {
-            List<Version> rows = rowsByKey.get(key);
-            if (rows != null) {
-                synchronized (rows) {
-                    rows.add(row);
+        this.table = keyed;
+        this.appliesAll = appliesAll;
+        this.byAge = Duplicates.byAge(keyed);
+        DeadSet dead = stores.deadRows().of(keyed);
+        DeadSet.Builder all = new DeadSet.Builder();
+        if (keyed.schema().recordFormat() == Upsert.Format.PLAIN) {
+            LogDeletes.forEach(stores, keyed, LogDeletes.Reach.PUBLISHED, (key, delete) -> {
+                if (!dead.contains(delete.origin())) {
+                    all.add(delete.origin());
+                    histories
+                            .computeIfAbsent(key, unseen -> new History(new ArrayList<>(1), new ArrayList<>(1)))
+                            .deletes
+                            .add(delete);
                 }
-            }
-        }));
-        timestamps = LogDeletes.timestampsOf(stores, table, acrossLanes(rowsByKey));
-        rowsByKey.forEach((key, rows) -> {
-            List<Delete> deletes = openOf(key).stream()
-                    .flatMap(delete -> asShown(delete, rows))
-                    .toList();
-            deletes.forEach(delete -> bury(key, delete.order));
-            rows.removeIf(row -> !counts.test(key, row));
-            rows.sort(byAge.reversed());
-            Version survivor = soundSurvivorOf(rows, deletes);
-            if (!rows.isEmpty() && !rows.get(0).equals(survivor)) {
-                losers.add(rows.get(0).origin());
-                Optional.ofNullable(survivor).ifPresent(row -> spared.add(row.origin()));
+            });
+        }
+        DeadSet.Builder asRows = new DeadSet.Builder();
+        ChangeRound.drain(LiveRows.keysOf(stores, plain).those(all.build()), batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                asRows.add(batch.origin(row));
             }
         });
-        return spared.build();
+        this.shown = asRows.build();
+        if (!appliesAll) {
+            histories.values().forEach(history -> history.deletes.removeIf(delete -> !shown.contains(delete.origin())));
+            histories.values().removeIf(history -> history.deletes.isEmpty());
+        }
     }
 
-    /** It passes over the rows that a publisher would have set aside, and notes the doubts. */
-    private @Nullable Version soundSurvivorOf(List<Version> highestFirst, List<Delete> deletes) {
-        List<Version> rows = new ArrayList<>(highestFirst);
-        Version survivor = survivorOf(rows, deletes);
-        Set<Version> replays = survivor == null ? Set.of() : perhapsReplays(rows, deletes);
-        while (survivor != null && replays.contains(survivor)) {
-            doubts.mayBeAReplay(survivor.origin());
-            rows.remove(survivor);
-            survivor = survivorOf(rows, deletes);
-        }
-        Version ifOlder = survivorOf(
-                rows, deletes.stream().filter(delete -> !delete.mayHaveAnOrder).toList());
-        if (ifOlder != null && !ifOlder.equals(survivor) && !replays.contains(ifOlder)) {
-            doubts.mayBeNewerThanItsTombstone(ifOlder.origin());
-        }
-        Origin stays = survivor == null ? null : survivor.origin();
-        if (stays != null
-                && !stays.source().equals(Edits.SOURCE)
-                && deletes.stream()
-                        .anyMatch(delete -> !delete.order.isKnown()
-                                && arrivedAfter(delete, stays).isEmpty())) {
-            doubts.mayBeDeleted(stays);
-        }
-        return survivor;
-    }
-
-    /** A row that ranks below a deleted one is older, unless it is known to have arrived after that delete. */
-    private @Nullable Version survivorOf(List<Version> highestFirst, List<Delete> deletes) {
-        Set<Delete> applied = new HashSet<>();
-        for (Version row : highestFirst) {
-            Predicate<Delete> counts = delete -> !isAReplay(delete, deletes, row);
-            List<Delete> later = deletes.stream()
-                    .filter(counts)
-                    .filter(delete -> takes(delete, row))
-                    .toList();
-            if (later.isEmpty()
-                    && applied.stream()
-                            .filter(counts)
-                            .noneMatch(
-                                    delete -> arrivedAfter(delete, row.origin()).orElse(true))) {
-                return row;
-            }
-            applied.addAll(later);
-        }
-        return null;
-    }
-
-    /** Whether a row is a statement's own, and its key had had a delete of that order or a higher one before. */
-    private boolean isAReplay(Delete delete, List<Delete> all, Version row) {
-        boolean wasInserted = notes.wasInserted(delete.key, row.origin());
-        Origin root = notes.rootOf(delete.key, row.origin());
-        if (!delete.order.isKnown()
-                || root.author() != Author.STATEMENT
-                || !(wasInserted || notes.wasThereWhenKeyed(root))) {
-            return false;
-        }
-        Grave grave = remembered.get(delete.key);
-        return (grave != null && grave.kind() != Grave.Kind.LOWERED && !delete.order.isAbove(grave.order()))
-                || (wasInserted
-                        && all.stream()
-                                .anyMatch(earlier -> !delete.order.isAbove(earlier.order)
-                                        && !arrivedAfter(earlier, root).orElse(true)));
-    }
-
-    private Set<Version> perhapsReplays(List<Version> rows, List<Delete> deletes) {
-        Retrial retrial = new Retrial();
-        for (Delete delete : deletes) {
-            if (delete.noted != null) {
-                retrial.delete(delete.noted.lane(), delete.noted.position(), delete.order);
+    /** Keeps a row if its key has a delete. Any number of threads may call it. */
+    boolean takes(Key key, Version row) {
+        History history = histories.get(key);
+        if (history != null && !shown.contains(row.origin())) {
+            synchronized (history.rows) {
+                history.rows.add(row);
             }
         }
-        for (Version row : rows) {
-            if (notes.wasThereWhenKeyed(row.origin())) {
-                retrial.beginWith(row);
-            } else if (notes.arrivedWhilePlain(row.origin())
-                    && deletes.stream().noneMatch(delete -> isShownAs(delete, row))) {
-                retrial.put(row);
-            }
-        }
-        return retrial.inDoubt();
+        return history != null;
     }
 
-    /** The row that a delete is shown as has its order. If a statement has deleted that row, and not only updated it, the delete is void. */
-    private Stream<Delete> asShown(Delete delete, List<Version> rows) {
-        NotedDelete noted = delete.noted;
-        if (delete.wasEdited) {
-            return Stream.of(delete)
-                    .filter(same -> rows.stream()
-                            .anyMatch(row -> isShownAs(delete, row) || (rows.size() > 1 && seemsItsCopy(delete, row))));
-        }
-        return noted == null || delete.record != null || !noted.isARow()
-                ? Stream.of(delete)
-                : rows.stream()
-                        .filter(row -> isShownAs(delete, row))
-                        .map(row -> new Delete(delete.key, noted, null, row.order(), false, false));
-    }
-
-    private boolean isShownAs(Delete delete, Version row) {
-        return delete.noted != null && delete.noted.isAt(notes.rootOf(delete.key, row.origin()));
-    }
-
-    /** For the statements of an earlier release, which noted nothing. */
-    private boolean seemsItsCopy(Delete delete, Version row) {
-        return delete.wasEdited
-                && delete.order.isKnown()
-                && delete.order.tiesWith(row.order())
-                && row.origin().author() == Author.STATEMENT
-                && !notes.wasInserted(delete.key, row.origin())
-                && notes.rootOf(delete.key, row.origin()).equals(row.origin());
-    }
-
-    /** A later row without an order may be new, so it stays. So does one that a statement has inserted later, whatever its order. */
-    private boolean takes(Delete delete, Version row) {
-        if (isShownAs(delete, row) || seemsItsCopy(delete, row)) {
-            return true;
-        }
-        Optional<Boolean> isLater = arrivedAfter(delete, row.origin());
-        if (notes.wasInserted(delete.key, row.origin()) && isLater.equals(Optional.of(false))) {
-            return false;
-        }
-        return (row.order().isKnown() && delete.order.isKnown() && !delete.order.tiesWith(row.order()))
-                ? delete.order.isAbove(row.order())
-                : isLater.orElse(delete.order.isKnown());
-    }
-
-    /** An updated row arrived with the one that it was made of. It is empty if nothing tells. */
-    private Optional<Boolean> arrivedAfter(Delete delete, Origin present) {
-        Origin row = notes.rootOf(delete.key, present);
-        NotedDelete noted = delete.noted;
-        if (notes.wasThereWhenKeyed(row)) {
-            return Optional.of(true);
-        }
-        if (noted != null && (row.source().equals(Edits.SOURCE) || noted.sharesALaneWith(row))) {
-            return Optional.of(noted.follows(row));
-        }
-        return Optional.ofNullable(delete.record)
-                .flatMap(record -> LogDeletes.followsInALane(record, row).or(() -> wasSentLater(record, row)))
-                .or(() -> noted == null ? Optional.empty() : notes.followsAcrossLanes(delete.key, noted, row));
-    }
-
-    private Optional<Boolean> wasSentLater(Origin one, Origin other) {
-        Long ofOne = timestamps.get(one);
-        Long ofOther = timestamps.get(other);
-        return ofOne == null || ofOther == null || ofOne.equals(ofOther)
-                ? Optional.empty()
-                : Optional.of(ofOne > ofOther);
-    }
-
-    /** The records of the keys that lie in several lanes. */
-    private Set<Origin> acrossLanes(Map<Key, List<Version>> rowsByKey) {
-        Set<Origin> records = new HashSet<>();
-        rowsByKey.forEach((key, rows) -> {
-            List<Origin> all = Stream.concat(
-                            rows.stream().map(row -> notes.rootOf(key, row.origin())),
-                            openOf(key).stream().flatMap(delete -> Stream.ofNullable(delete.record)))
-                    .filter(origin -> !origin.source().equals(Edits.SOURCE))
-                    .toList();
-            if (all.stream().map(Origin::lane).distinct().count() > 1) {
-                records.addAll(all);
-            }
+    /**
+     * Call it after all rows. It gives those of its keys that must die, and adds to the graves and the replays.
+     *
+     * @throws io.fedcat.model.error.CatalogException if nothing tells whether a row or its key's delete came first
+     */
+    DeadSet judge(Graves graves, Replays replays) {
+        Map<Origin, Long> sentAtMs = appliesAll ? LogDeletes.timestampsOf(stores, table, acrossLanes()) : Map.of();
+        DeadSet.Builder losers = new DeadSet.Builder();
+        histories.forEach((key, history) -> {
+            Version survivor = appliesAll
+                    ? asIfKeyed(key, history, sentAtMs, graves, replays)
+                    : history.all().max(byAge).orElseThrow();
+            history.rows.stream()
+                    .filter(row -> survivor == null || !row.origin().equals(survivor.origin()))
+                    .forEach(row -> losers.add(row.origin()));
         });
+        return losers.build().plus(shown);
+    }
+
+    private @Nullable Version asIfKeyed(
+            Key key, History history, Map<Origin, Long> sentAtMs, Graves graves, Replays replays) {
+        Outcome outcome = play(history, inTurn(history, sentAtMs, Comparator.naturalOrder()));
+        Outcome other = play(history, inTurn(history, sentAtMs, Comparator.reverseOrder()));
+        if (!Objects.equals(originOf(outcome.row), originOf(other.row))) {
+            throw PlainPast.refusal(
+                    table,
+                    "a delete and a row of its key in different lanes, and no timestamps that tell which came first");
+        }
+        if (outcome.grave != null) {
+            graves.add(key, outcome.grave);
+        }
+        if (outcome.taken.isKnown()) {
+            graves.add(Mark.TAKEN.of(key), new Grave(Grave.Kind.MARK, outcome.taken));
+        }
+        outcome.replays.stream()
+                .filter(row -> outcome.row == null || byAge.compare(row, outcome.row) > 0)
+                .forEach(row -> replays.add(row.origin()));
+        Version latest = Stream.concat(
+                        Stream.ofNullable(outcome.row), history.rows.stream().filter(UnappliedDeletes::isInserted))
+                .max(byAge)
+                .orElse(null);
+        if (latest != null
+                && isInserted(latest)
+                && !history.deletes.stream()
+                        .allMatch(delete ->
+                                delete.order().isKnown() && latest.order().isAbove(delete.order()))) {
+            throw PlainPast.refusal(
+                    table, "a delete of a key that a statement has inserted, and nothing that tells which came first");
+        }
+        return latest;
+    }
+
+    /** As a publisher would have. Loaded rows and those of a row store come before all records. */
+    private Outcome play(History history, List<Version> records) {
+        Set<Origin> deletes = new HashSet<>();
+        history.deletes.forEach(delete -> deletes.add(delete.origin()));
+        boolean isOrdered = !table.schema().orderColumns().isEmpty();
+        Version live = history.rows.stream()
+                .filter(row -> !isARecord(row) && !isInserted(row))
+                .max(byAge)
+                .orElse(null);
+        Grave grave = null;
+        Order taken = Order.NONE;
+        List<Version> replays = new ArrayList<>();
+        for (Version record : records) {
+            boolean isADelete = deletes.contains(record.origin());
+            Precedence.Change change = new Precedence.Change(
+                    isADelete ? ChangeOp.DELETE : ChangeOp.PUT,
+                    record.order(),
+                    Order.NONE,
+                    record.origin().lane());
+            Precedence.Verdict verdict = isOrdered ? Precedence.of(change, live, grave) : Precedence.Verdict.WINS;
+            if (verdict == Precedence.Verdict.IN_DOUBT && !isADelete && grave != null) {
+                replays.add(record);
+            } else if (verdict == Precedence.Verdict.WINS && isADelete) {
+                if (live != null && !record.order().isKnown() && live.order().isAbove(taken)) {
+                    taken = live.order();
+                }
+                Grave later = Precedence.graveOf(change, live, taken, grave);
+                grave = later == null ? grave : later;
+                live = null;
+            } else if (verdict == Precedence.Verdict.WINS) {
+                live = record;
+            }
+        }
+        return new Outcome(live, grave, taken, replays);
+    }
+
+    /** A key's records, by their timestamps as far as that keeps each lane's own order. */
+    private List<Version> inTurn(History history, Map<Origin, Long> sentAtMs, Comparator<Integer> tiedLanes) {
+        List<Version> records =
+                new ArrayList<>(history.all().filter(this::isARecord).toList());
+        records.sort(Comparator.comparingLong(record -> record.origin().position()));
+        boolean areTimed = records.stream().allMatch(record -> sentAtMs.containsKey(record.origin()));
+        Map<Integer, Long> ofLanes = new HashMap<>();
+        Map<Origin, Long> times = new HashMap<>();
+        for (Version record : records) {
+            Origin at = record.origin();
+            times.put(at, ofLanes.merge(at.lane(), areTimed ? requireNonNull(sentAtMs.get(at)) : 0L, Math::max));
+        }
+        records.sort(Comparator.<Version>comparingLong(record -> requireNonNull(times.get(record.origin())))
+                .thenComparing(record -> record.origin().lane(), tiedLanes));
         return records;
     }
 
-    private List<Delete> openOf(Key key) {
-        return open.computeIfAbsent(key, unseen -> new ArrayList<>(1));
+    /** The records of the keys that lie in several lanes. */
+    private Set<Origin> acrossLanes() {
+        Set<Origin> records = new HashSet<>();
+        for (History history : histories.values()) {
+            List<Origin> all =
+                    history.all().filter(this::isARecord).map(Version::origin).toList();
+            if (all.stream().map(Origin::lane).distinct().count() > 1) {
+                records.addAll(all);
+            }
+        }
+        return records;
     }
 
-    private void bury(Key key, Order order) {
-        if (order.isKnown()) {
-            graves.add(key, new Grave(Grave.Kind.CLOSED, order));
-        }
+    private boolean isARecord(Version row) {
+        return table.find(row.origin().source()).isPresent();
+    }
+
+    private static boolean isInserted(Version row) {
+        return row.origin().author() == Author.STATEMENT;
+    }
+
+    private static @Nullable Origin originOf(@Nullable Version row) {
+        return row == null ? null : row.origin();
     }
 }

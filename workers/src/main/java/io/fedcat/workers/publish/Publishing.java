@@ -24,7 +24,6 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.bad.SettingAside;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.keyed.PlainDeletes;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -350,9 +349,6 @@ final class Publishing implements AutoCloseable {
     private boolean commit(Table table, List<LaneRange> ranges, @Nullable String identity, Optional<Edit> killing) {
         long records = positions(ranges);
         String what = records + " positions";
-        if (!isEditSaved(PlainDeletes.note(context, table, table.source(source), ranges))) {
-            return false;
-        }
         turn.report(Step.STAGED, records, what);
         Publish publish =
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);

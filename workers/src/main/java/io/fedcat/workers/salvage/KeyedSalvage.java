@@ -38,7 +38,7 @@ final class KeyedSalvage {
                 && changes.stream().anyMatch(Publish.class::isInstance)) {
             throw new MissingDataException(
                     ("expected to resolve the keys of the records that the salvage publishes; found that the dead file %1$s is lost. Put it"
-                                    + " back from a copy. If there is none, run 'fedcat table upsert %2$s --off', then this salvage again,"
+                                    + " back from a copy. If there is none, run 'fedcat table upsert %2$s --off --forget-deletes', then this salvage again,"
                                     + " and then 'fedcat backup export %2$s DIR'")
                             .formatted(
                                     losses.deadFiles().get(0).path(),

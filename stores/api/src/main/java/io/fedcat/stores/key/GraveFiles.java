@@ -19,9 +19,7 @@ public record GraveFiles(DeadFiles store, Table table) {
 
     /** The ids of the columns of the table's order. */
     public List<Integer> orderBy() {
-        return table.keyed()
-                ? table.schema().orderColumns().stream().map(Column::id).toList()
-                : NotedDelete.ORDER_BY;
+        return table.schema().orderColumns().stream().map(Column::id).toList();
     }
 
     /** The oldest first. One that does not name its order has the table's. */

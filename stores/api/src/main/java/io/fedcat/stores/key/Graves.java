@@ -36,11 +36,11 @@ public final class Graves {
         this.remembered = remembered;
     }
 
-    /** None so far. Those of a plain table are {@link NotedDelete}s. */
+    /** None so far. */
     public static Graves of(Schema schema) {
         Upsert upsert = schema.upsert();
         return upsert == null
-                ? new Graves(NotedDelete.ORDER_BY.size(), UpsertSpec.USUALLY_REMEMBERED, false)
+                ? new Graves(0, UpsertSpec.USUALLY_REMEMBERED, false)
                 : new Graves(
                         schema.orderColumns().size(),
                         upsert.rememberDeletes(),

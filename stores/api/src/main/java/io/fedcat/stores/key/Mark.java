@@ -56,14 +56,6 @@ public enum Mark {
     ADDED_AFTER(27),
     /** As {@link #LONG_IN_OLD_KEY}, for an array that only a wide row stores apart. */
     SHORT_IN_OLD_KEY(28),
-    /** Of a plain table: by column and place, what a tombstone has in a header, its timestamp or its own key. */
-    ORDER_OF_A_TOMBSTONE(29),
-    /** Of a plain table: a record that was sent before a delete of the same round, but to another lane. */
-    BEFORE_A_DELETE(30),
-    /** Of a plain table: by lane, where a round with deletes began and ended. */
-    ROUND(31),
-    /** Of a plain table: by its position, the row that a statement's row of a deleted key replaced, if any. */
-    WRITTEN_FROM(32),
     /** A transaction's change of key has displaced a row, under the key {@link #TABLE}. */
     MOVED_ONTO_A_ROW(33),
     /** Under the key {@link #TABLE}, and with 1 in place of a lane, such a transaction may go on. Then no mark is forgotten. */

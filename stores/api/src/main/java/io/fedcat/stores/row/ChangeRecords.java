@@ -89,7 +89,6 @@ public final class ChangeRecords {
     private final int scalarsPlace;
     private final int withoutDefaultsPlace;
     private final int[] otherKeyPlaces;
-    private final int tombstonePlace;
     private final int recordKeyPlace;
     private final int timestampPlace;
     private final Projection decoded;
@@ -145,7 +144,6 @@ public final class ChangeRecords {
                         .mapToInt(header -> add(ColumnType.Kind.BINARY, header))
                         .toArray()
                 : new int[0];
-        this.tombstonePlace = table.keyed() ? NOWHERE : add(ColumnType.Kind.BOOLEAN, "fedcat:tombstone");
         this.recordKeyPlace = resolves && !isDebezium && hasOneKeyInTheValue() && takesAnyText(wanted.get(keyPlaces[0]))
                 ? add(ColumnType.Kind.BINARY, RECORD_KEY)
                 : NOWHERE;
@@ -257,11 +255,6 @@ public final class ChangeRecords {
 
     public boolean hasBefore(Batch records, int row) {
         return beforePlace != NOWHERE && !records.column(beforePlace).isNull(row);
-    }
-
-    /** For a plain table's records. */
-    public boolean isTombstone(Batch records, int row) {
-        return !records.column(tombstonePlace).isNull(row);
     }
 
     /** Whether a decoder must pass on what a record's schema says, to {@link #heed}. */
@@ -453,9 +446,6 @@ public final class ChangeRecords {
      */
     public void markDeleted(@Nullable Object[] values, byte @Nullable [] json) {
         values[opPlace] = TOMBSTONE;
-        if (tombstonePlace != NOWHERE) {
-            values[tombstonePlace] = true;
-        }
         if (recordKeyPlace != NOWHERE) {
             values[recordKeyPlace] = json;
         }

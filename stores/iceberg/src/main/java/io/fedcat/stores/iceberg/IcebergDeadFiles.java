@@ -13,7 +13,6 @@ import io.fedcat.stores.key.Grave;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.stores.key.Key;
 import io.fedcat.stores.key.KeyMemory;
-import io.fedcat.stores.key.NotedDelete;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -72,9 +71,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     @Override
     public String writeGraves(long token, Graves graves, List<Integer> orderBy, FormatLevel level) {
         boolean inFirstFormat = !level.has(FormatLevel.LEVEL_14);
-        String order = orderBy.equals(NotedDelete.ORDER_BY) && !level.has(FormatLevel.LEVEL_15)
-                ? DeadFile.NOTED_AT_LEVEL_14
-                : orderBy.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", ""));
+        String order = orderBy.stream().map(String::valueOf).collect(Collectors.joining("-", ".o", ""));
         String name = write(token, order + "." + graves.size(), out -> graves.write(out, inFirstFormat), GRAVES);
         read(new DeadFile(name, 0));
         return name;
@@ -93,9 +90,6 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
 
     @Override
     public Optional<List<Integer>> orderOfGraves(DeadFile file) {
-        if (file.holdsNotedDeletes()) {
-            return Optional.of(NotedDelete.ORDER_BY);
-        }
         return ORDER_OF_GRAVES
                 .matcher(file.path())
                 .results()

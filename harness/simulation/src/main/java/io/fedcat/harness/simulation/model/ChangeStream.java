@@ -5,6 +5,7 @@ import io.fedcat.model.change.Edit;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SetUpsert;
 import io.fedcat.model.request.Commit;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class ChangeStream implements Write {
                     && edit.reset()
                     && edit.absorbs().stream().anyMatch(path -> path.endsWith(".graves"))) {
                 next.perhapsForgotten().putAll(next.graves());
+            }
+            if (change instanceof SetUpsert set && set.upsert() == null) {
+                next.graves().clear();
             }
             if (change instanceof HandOff salvage) {
                 salvage.ranges().forEach(range -> givenUpBelow.put(range.lane(), range.to()));

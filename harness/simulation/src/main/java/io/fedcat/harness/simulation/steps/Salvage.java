@@ -35,8 +35,10 @@ final class Salvage {
             giveUpLog(world);
             exit = world.operateAfterCrash(salvage);
         }
-        if (!exit.succeeded() && exit.err().contains("--off', then this salvage again") && lacksADeadFile(world)) {
-            world.operate("table upsert @ --off").require("ending the upserts");
+        if (!exit.succeeded()
+                && exit.err().contains("--off --forget-deletes', then this salvage again")
+                && lacksADeadFile(world)) {
+            world.operate("table upsert @ --off --forget-deletes").require("ending the upserts");
             exit = world.operateAfterCrash(salvage);
         }
         if (!exit.succeeded() && exit.err().contains("lost dead file") && lacksADeadFile(world)) {

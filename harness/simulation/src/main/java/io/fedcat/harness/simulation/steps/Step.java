@@ -47,6 +47,7 @@ public interface Step {
                 new Render(),
                 new ChangeSchema(),
                 new ChangeLayout(),
+                new KeyAgain(),
                 new BackUpAndRestore());
     }
 
