@@ -16,4 +16,6 @@ That also refuses a table that was never keyed but had an `UPDATE`, whose new ro
 With a whole log, each key that has a delete is played through `Precedence`, as a publisher would have. `KeyHistoriesIT` compares 1,296 histories, keyed after two, three and four records.
 Where lanes have no timestamps, it is played in both orders of the lanes, and different ends are refused. So is an `INSERT` whose order does not place it after its key's deletes.
 
+`--off` first made the table plain and forgot its graves in one edit. A table that has lost a dead file takes no edit, and its salvage needs `--off`. So they are two commits.
+
 A time without an order is the same kind of gap. So a new order forgets all graves, and needs `--forget-deletes`.

@@ -73,6 +73,19 @@ class UpgradedKeyedTableIT extends KeyedTables {
         assertThat(rows()).isEmpty();
     }
 
+    @Test
+    void anInheritedTableIsKeyedOnlyAsItIs() {
+        create(null);
+        send(put(1, 5, "a"));
+        upgrade();
+        assertThatThrownBy(() -> Rekeying.apply(context(), ORDERED, Set.of()))
+                .hasMessageContaining("before format level 18")
+                .hasMessageContaining("--rows-as-they-are");
+        Rekeying.apply(context(), ORDERED, Set.of(Rekeying.Loss.PAST));
+        send(put(1, 6, "b"));
+        assertThat(rows()).containsExactly("1:b");
+    }
+
     private void upgrade() {
         client.cluster().raiseLevel(FormatLevel.NEWEST).join();
     }

@@ -1,5 +1,6 @@
 package io.fedcat.workers.keyed;
 
+import io.fedcat.client.Blocking;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Edit;
@@ -21,6 +22,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.key.GraveFiles;
 import io.fedcat.stores.key.Graves;
 import io.fedcat.workers.WorkerContext;
@@ -125,20 +127,24 @@ public final class Rekeying {
     public static void turnOff(WorkerContext context) {
         TableClient catalog = new TableClient(context);
         Table first = catalog.table();
-        if (first.editStore().isEmpty()) {
-            catalog.save(List.of(new SetUpsert(first.name(), first.schema().id(), null, LaneVector.EMPTY)));
+        catalog.save(List.of(new SetUpsert(first.name(), first.schema().id(), null, LaneVector.EMPTY)));
+        if (catalog.table().edits().ofGraves().isEmpty()) {
             return;
         }
         try (EditTurn turn = EditTurn.await(context, first)) {
             StagedEdit staged = turn.begin();
             Table table = staged.table();
-            Edit edit =
-                    staged.killing(DeadSet.NONE).withGraves(null, table.edits().ofGraves());
-            save(
-                    turn,
-                    List.of(edit, new SetUpsert(table.name(), edit.schemaId(), null, LaneVector.EMPTY)),
-                    0,
-                    "made the table plain");
+            if (!table.keyed()) {
+                save(
+                        turn,
+                        List.of(staged.killing(DeadSet.NONE)
+                                .withGraves(null, table.edits().ofGraves())),
+                        0,
+                        "forgot the deletes");
+            }
+        } catch (MissingDataException awaitsASalvage) {
+            // A store that has lost a file takes no edit. The graves count for nothing now, and keying or a second call
+            // erases them.
         }
     }
 
@@ -165,6 +171,9 @@ public final class Rekeying {
         if (appliesItsDeletes) {
             // A collector may have trimmed the log just before it was read.
             PlainPast.requireInItsLog(stores, keyed);
+            if (!sources.isEmpty() && Blocking.await(context.client().clock()).isInherited(plain)) {
+                throw PlainPast.refusal(plain, "a table from before format level 18, whose past is unknown");
+            }
             sources.removeIf(
                     name -> name.equals(Edits.SOURCE) || plain.find(name).isPresent());
             PlainPast.requireNoFormerLog(new TableClient(context), plain, sources);
