@@ -23,7 +23,6 @@ def _documented(driver: str) -> str:
 
 POMS = {
     "kafka": Path("local/src/main/resources/io/fedcat/local/stores/kafka.pom").read_text(),
-    "debezium": Path("cli/src/test/resources/io/fedcat/cli/debezium.pom").read_text(),
     "spark": _listing("org.apache.spark:spark-sql_2.13:4.1.1", "org.apache.iceberg:iceberg-spark-runtime-4.1_2.13:1.12.0"),
     "jdbc": _documented("org.apache.arrow:flight-sql-jdbc-driver"),
     "adbc": _documented("org.apache.arrow.adbc:adbc-driver-flight-sql"),

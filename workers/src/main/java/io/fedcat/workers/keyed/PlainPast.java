@@ -10,7 +10,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.turn.TableClient;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /** Keying applies a plain table's deletes only if its log tells its whole past. See journal/decisions/keying-needs-a-whole-log.md. */
@@ -38,13 +39,16 @@ final class PlainPast {
 
     /** @param former the sources that the table has rows of, and no longer has. Only a row store is known to have had no deletes. */
     static void requireNoFormerLog(TableClient catalog, Table table, Set<String> former) {
-        List<Retention.Departed> departed = catalog.retention().departed().stream()
+        Retention retention = catalog.retention();
+        Map<String, SourceKind> known = new HashMap<>();
+        retention.departed().stream()
                 .filter(gone -> gone.tableId() == table.id())
-                .toList();
-        if (departed.stream()
-                        .anyMatch(gone -> gone.kind() == SourceKind.LOG
-                                && table.find(gone.source()).isEmpty())
-                || !departed.stream().map(Retention.Departed::source).toList().containsAll(former)) {
+                .forEach(gone -> known.put(gone.source(), gone.kind()));
+        retention.stores().stream()
+                .filter(store -> store.tableId() == table.id())
+                .forEach(store -> known.put(store.source(), store.kind()));
+        known.keySet().removeIf(name -> table.find(name).isPresent());
+        if (known.containsValue(SourceKind.LOG) || !known.keySet().containsAll(former)) {
             throw refusal(table, "that it has had another source, which may have had some");
         }
     }
