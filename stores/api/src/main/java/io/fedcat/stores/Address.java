@@ -23,7 +23,7 @@ public record Address(String hosts, String name, Map<String, String> options) {
                         .formatted(location.scheme(), location)));
         if (!known.containsAll(address.options.keySet())) {
             throw new StoreException("expected only the options %s in '%s'. Settings go in the file that %s names"
-                    .formatted(known, location, StoreSettings.VARIABLE));
+                    .formatted(known, location, SettingsFile.VARIABLE));
         }
         return address;
     }

@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 
 /** The settings by prefix that a file has now, so that new credentials need no restart. It gives the same map until they change. */
 final class SettingsFile implements Supplier<SortedMap<String, Map<String, String>>> {
+    static final String VARIABLE = "FEDCAT_STORES_FILE";
+
     private static final System.Logger LOG = System.getLogger(SettingsFile.class.getName());
     private static final Duration READ_EVERY = Duration.ofSeconds(1);
     private static final ObjectMapper JSON = JsonMapper.builder()

@@ -17,7 +17,7 @@ public final class StoreSettings {
     public static final StoreSettings NONE = new StoreSettings(Map.of());
 
     /** It names a file for {@link #read}, and so does the system property {@link #PROPERTY}. */
-    public static final String VARIABLE = "FEDCAT_STORES_FILE";
+    public static final String VARIABLE = SettingsFile.VARIABLE;
 
     public static final String PROPERTY = "fedcat.stores.file";
 

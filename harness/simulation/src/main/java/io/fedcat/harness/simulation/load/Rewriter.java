@@ -2,6 +2,7 @@ package io.fedcat.harness.simulation.load;
 
 import io.fedcat.harness.simulation.machine.Point;
 import io.fedcat.harness.simulation.machine.Replacements;
+import io.fedcat.harness.simulation.machine.Replaces;
 import io.fedcat.harness.simulation.machine.SeededRandom;
 import java.lang.reflect.Method;
 import java.util.HashMap;

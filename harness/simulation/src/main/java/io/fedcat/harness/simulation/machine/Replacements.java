@@ -1,6 +1,5 @@
 package io.fedcat.harness.simulation.machine;
 
-import io.fedcat.harness.simulation.load.Replaces;
 import java.io.File;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package io.fedcat.harness.simulation.load;
+package io.fedcat.harness.simulation.machine;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
