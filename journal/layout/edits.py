@@ -25,7 +25,11 @@ DIRECTORIES = '''    static Stream<String> directories() {
     }
 
 '''
-HELPERS = '''    /** It goes by where a class was built, since some packages are not named after their module. */
+HELPERS = '''    private static List<String> words(String text) {
+        return List.of(text.split(" ", -1));
+    }
+
+    /** It goes by where a class was built, since some packages are not named after their module. */
     private static DescribedPredicate<JavaClass> builtIn(Stream<String> modules) {
         List<String> names = modules.toList();
         return DescribedPredicate.describe("are built in " + names, type -> names.contains(moduleOf(directoryOf(type))));
@@ -33,7 +37,8 @@ HELPERS = '''    /** It goes by where a class was built, since some packages are
 
     /** The directory or its nearest parent that has arrows. */
     private static String moduleOf(String directory) {
-        return ARROWS.containsKey(directory) || !directory.contains("/") ? directory : moduleOf(directory.substring(0, directory.lastIndexOf('/')));
+        int slash = directory.lastIndexOf('/');
+        return ARROWS.containsKey(directory) || slash < 0 ? directory : moduleOf(directory.substring(0, slash));
     }
 
     private static String directoryOf(JavaClass type) {
@@ -71,7 +76,10 @@ CHANGE = """\
 
 def edit(path: str, pattern: str, replacement: str) -> None:
     """The replacement is plain text, in which <same> stands for what was matched."""
-    text, count = re.subn(pattern, lambda found: replacement.replace("<same>", found[0]), read(path), 1, re.M)
+    def filled(found: re.Match[str]) -> str:
+        return replacement.replace("<same>", found[0])
+
+    text, count = re.subn(pattern, filled, read(path), 1, re.M)
     if not count:
         raise SystemExit(f"Expected {pattern} in {path}; found none. Mend edits.py, undo the rest with 'git reset --hard', and run again.")
     write(path, text)
@@ -99,12 +107,16 @@ def arrows(tree: Tree, table: str) -> dict[str, list[str]]:
 
 
 def architecture_test(tree: Tree, cycles: list[tuple[str, str]]) -> None:
-    def listed(names: list[str] | tuple[str, ...]) -> str:
+    def listed(names: tuple[str, ...]) -> str:
         return "List.of(" + ", ".join(f'"{it}"' for it in names) + ")"
+
+    def words(names: list[str]) -> str:
+        return f'words("{" ".join(names)}")' if names else "List.of()"
 
     path = ARCHITECTURE_TEST
     table = arrows(tree, read(path))
-    entries = ", ".join(f'Map.entry("{module}", {listed(used)})' for module, used in sorted(table.items(), key=lambda it: len(it[1])))
+    order = sorted(table, key=lambda module: (module == "harness/lab", len(table[module])))
+    entries = ", ".join(f'Map.entry("{module}", {words([it for it in order if it in table[module]])})' for module in order)
     edit(path, r"Map\.ofEntries\((?s:.*?);\n", f"""Map.ofEntries({entries}));
 
     /** Each is a package and one that it uses, which closes a cycle. Let this list only shrink. */
@@ -121,8 +133,9 @@ def architecture_test(tree: Tree, cycles: list[tuple[str, str]]) -> None:
     edit(path, r"    @ParameterizedTest\n", DIRECTORIES + "<same>")
     edit(path, r"    private static DescribedPredicate<JavaClass> inModules", HELPERS + "<same>")
     edit(path, r"^import java", "import com.tngtech.archunit.library.dependencies.SliceRule;\nimport java.nio.file.Path;\n<same>")
-    write(path, read(path).replace("inModules(", "inPackages(").replace("inPackages(Stream<String> modules)", "inPackages(Stream<String> names)")
-          .replace('modules.map(module -> "io.fedcat." + module + ', 'names.map(name -> "io.fedcat." + name + '))
+    edit(path, r"inModules\(Stream<String> modules\)", "inModules(Stream<String> names)")
+    edit(path, r'modules\.map\(module -> "io\.fedcat\." \+ module ', 'names.map(name -> "io.fedcat." + name ')
+    write(path, read(path).replace("inModules(", "inPackages("))
 
 
 def simulation() -> None:

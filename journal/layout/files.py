@@ -23,7 +23,8 @@ def homes_of_resource(tree: Tree, names: Names, path: str) -> list[str]:
         modules = {tree.classes[it].new.module for it in read(path).split() if it in tree.classes} or modules
     elif found["module"] in HEIRS:
         mention = re.compile(rf'(resources/|"/|getResource\w*\("){re.escape(found["first"])}["/]')
-        modules = {it.new.module for it in tree.of_kind(found["kind"]) if it.old.module == found["module"] and mention.search(it.text)} or modules
+        own = [it for it in tree.of_kind(found["kind"]) if it.old.module == found["module"]]
+        modules = {it.new.module for it in own if mention.search(it.text)} or modules
     name = names.in_text(found["name"]) if found["first"] == "META-INF" else found["name"]
     return [f"{module}/src/{found['kind']}/resources/{name}" for module in sorted(modules)]
 

@@ -2,8 +2,9 @@
 
 import re
 from collections import Counter, defaultdict
+from functools import cache
 
-from tree import HERE, Home, Source, Tree, closure, git
+from tree import HERE, Home, Place, Source, Tree, closure, git
 
 LISTED_AT = "9929a886"
 """The list of moves knows the classes of this commit. Later ones are placed by what they use, and by what uses them."""
@@ -62,7 +63,7 @@ def follow_the_list(tree: Tree) -> set[Source]:
             homes.update({(old, name): Home(module, package) for name in names})
     named = set()
     for source in tree.sources.values():
-        if source.kind == "main" and source.old.module in HEIRS:
+        if source.kind == "main":
             stays = Home("scan", source.old.package) if source.old.module == "engines/splits" else source.old
             source.new = homes.get((source.old.package, source.name)) or homes.get((source.old.package, "*")) or stays
             if (source.old.package, source.name) in homes:
@@ -145,11 +146,21 @@ def module_of_test(tree: Tree, test: Source) -> str:
     return fit[0] if modules & {*heirs} else test.old.module if test.old.module in heirs else heirs[0]
 
 
+@cache
+def needed_by_other_packages(tree: Tree) -> set[Place]:
+    return {place for user in tree.of_kind("main") for place in user.needs if place[0].new.package != user.new.package}
+
+
+def hidden_from(tree: Tree, test: Source) -> list[Source]:
+    """The owner of each declaration that would have to become public only for this test, if that left its package."""
+    return [it for it, _ in test.needs - needed_by_other_packages(tree) if it.kind == "main"]
+
+
 def package_of_test(tree: Tree, test: Source, packages: dict[str, set[str]]) -> str:
     """That of its subject, or else the one whose hidden parts it needs most."""
     if subject := subject_of(tree, test):
         return subject.new.package
-    near = [it for it, _ in test.needs if it.kind == "main"]
+    near = hidden_from(tree, test)
     if not near and test.old.package not in packages.get(test.old.package, {test.old.package}):
         near = [it for it in test.uses if it.kind == "main" and it.old.package == test.old.package]
     votes = Counter(it.new.package for it in sorted(near))
@@ -171,15 +182,16 @@ def place_tests(tree: Tree) -> None:
         if test.old.module in HEIRS and helped[test]:
             lowest = min(sorted(helped[test]), key=lambda home: HEIRS[test.old.module].index(home.module))
             has_lost_its_package = test.new.package not in packages.get(test.old.package, {test.new.package})
-            follows = test not in runs and not any(it.kind == "main" for it, _ in test.needs) and test.old.package in packages
+            follows = test not in runs and not hidden_from(tree, test) and test.old.package in packages
             test.new = Home(lowest.module, lowest.package if has_lost_its_package or follows else test.new.package)
         if test.new.package not in packages.get(test.old.package, {test.new.package}):
             test.new = Home(test.new.module, min(packages[test.old.package], key=len))
     # A test without a subject is named for its module, if that has its own packages.
     for test in tests:
-        if test.new.package == test.old.package and not any(it.kind == "main" for it, _ in test.needs) and test in runs:
+        if test.new.package == test.old.package and not hidden_from(tree, test) and test in runs:
             root = {"recovery": "recovery", "engines/iceberg-rest": "engines.rest.export"}.get(test.new.module)
-            if root and test.new.module != test.old.module and not subject_of(tree, test):
+            is_in_the_root = test.old.package == test.old.module.replace("/", ".")
+            if root and is_in_the_root and test.new.module != test.old.module and not subject_of(tree, test):
                 test.new = Home(test.new.module, root)
 
 

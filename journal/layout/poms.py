@@ -30,6 +30,9 @@ PACKAGES = {
 }
 """Of the libraries whose packages are not named after their group."""
 
+PINNED = {"zstd-jni", "lz4-java"}
+"""These stay in their module as well. One level further down, the older versions of Kafka's client would win over them."""
+
 DEPENDENCY = re.compile(r"(?:^    <!--(?:(?!-->).)*-->\n)?^    <dependency>\n.*?^    </dependency>\n", re.M | re.S)
 DEPENDENCIES = re.compile(r"^  <dependencies>\n(.*?)^  </dependencies>\n", re.M | re.S)
 TEST_JAR = """      <!-- The tests of higher modules use this one's fixtures. -->
@@ -109,9 +112,10 @@ class Poms:
         return own if kind == "main" else {helper for test in own for helper in with_helpers(test)}
 
     def declared(self, module: str, scopes: tuple[str, ...]) -> set[str]:
+        """Also in a profile."""
         return {
             self.modules[tag(it, "artifactId")]
-            for it in self.new[module].dependencies
+            for it in re.findall("<dependency>.*?</dependency>", self.new[module].text, re.S)
             if tag(it, "artifactId") in self.modules and tag(it, "scope") in scopes and not tag(it, "type")
         }
 
@@ -159,7 +163,8 @@ class Poms:
                 if artifact not in [tag(it, "artifactId") for it in self.new[heir].dependencies]:
                     self.new[heir].add(library)
             tests_need_it = any(package in it.text for it in self.sources(donor, "test"))
-            if users and donor in self.new and donor not in users and not (tests_need_it and not set(users) & reach(donor)):
+            stays = donor in users or artifact in PINNED or (tests_need_it and not set(users) & reach(donor))
+            if users and donor in self.new and not stays:
                 self.new[donor].drop(library)
 
     def add_stores_for_tests(self, donor: str) -> None:
