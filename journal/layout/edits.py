@@ -101,7 +101,7 @@ def arrows(tree: Tree, table: str) -> dict[str, list[str]]:
         result[directory(module)] = [heir for it in re.findall(r"\w+", used) for heir in heirs.get(it, [directory(it)])]
     result["engines"] = [it for it in [*result["engines"], "scan"] if it != "recovery"]
     result["stores"] = ["model", "data", "stores/api", "stores/parquet"]
-    for module in [*LAYERS, "stores/contract"]:
+    for module in LAYERS:
         result[module] = [it for it in ["model", "client", *LAYERS] if it != module and it in reach(module)]
     return result
 
