@@ -6,6 +6,7 @@ import io.fedcat.stores.attach.ManifestListPointer;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import io.fedcat.stores.iceberg.parquet.AttachedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
@@ -191,7 +191,7 @@ final class DeleteIndex implements ManifestCache.Sized {
         Map<String, List<Integer>> found = new HashMap<>();
         try (InputStream in =
                         BoundedAvroIO.forKeeping(io).newInputFile(manifest).newStream();
-                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
+                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new SelfContainedReader<>())) {
             for (GenericRecord entry : entries) {
                 GenericRecord file = (GenericRecord) entry.get("data_file");
                 if (file.hasField("equality_ids") && file.get("equality_ids") instanceof List<?> ids) {

@@ -4,6 +4,7 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
@@ -16,7 +17,6 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -115,7 +115,7 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
         Set<String> paths = new HashSet<>();
         try (InputStream in =
                         BoundedAvroIO.forStreaming(io).newInputFile(manifest).newStream();
-                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
+                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new SelfContainedReader<>())) {
             if (entries.getSchema().getField("data_file") != null) {
                 entries.forEach(entry -> paths.add(((GenericRecord) entry.get("data_file"))
                         .get("file_path")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.stream.Collectors;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.io.FileIO;
@@ -74,7 +74,7 @@ final class ZstandardManifests {
     private static long write(byte[] avro, OutputFile file) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileStream<Object> in =
-                        new DataFileStream<>(new ByteArrayInputStream(avro), new GenericDatumReader<>());
+                        new DataFileStream<>(new ByteArrayInputStream(avro), new SelfContainedReader<>());
                 DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
             in.getMetaKeys().stream()
                     .filter(key -> !DataFileWriter.isReservedMeta(key))

@@ -14,8 +14,13 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The Avro schema of one of Debezium's envelopes. */
-record AvroEnvelope(Schema schema) implements StatedFields.Written {
+/**
+ * The Avro schema of one of Debezium's envelopes.
+ *
+ * @param data its reader's own, since the process's would keep every schema that it has ever read
+ */
+record AvroEnvelope(Schema schema, GenericData data) implements StatedFields.Written {
+
     @Override
     public boolean isScalar(String path) {
         return !Set.of(Schema.Type.ARRAY, Schema.Type.UNION, Schema.Type.NULL)
@@ -37,13 +42,13 @@ record AvroEnvelope(Schema schema) implements StatedFields.Written {
     /** One record under this schema. */
     StatedFields.Sent defaultsIn(byte[] value, int start, int length) {
         try {
-            Object record = new GenericDatumReader<>(schema)
+            Object record = new GenericDatumReader<>(schema, schema, data)
                     .read(null, DecoderFactory.get().binaryDecoder(value, start, length, null));
             return new StatedFields.Sent() {
                 @Override
                 public boolean holdsItsDefault(String path) {
                     return Objects.equals(
-                            valueAt(path), GenericData.get().getDefaultValue(requireNonNull(fieldAt(path))));
+                            valueAt(path), data.getDefaultValue(requireNonNull(fieldAt(path))));
                 }
 
                 @Override

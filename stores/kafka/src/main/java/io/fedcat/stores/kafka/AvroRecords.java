@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
@@ -43,6 +44,7 @@ final class AvroRecords {
     private final Map<BitSet, IdentityHashMap<Schema, Step>> steps = new HashMap<>();
 
     private final IdentityHashMap<Schema, StatedFields> stated = new IdentityHashMap<>();
+    private final GenericData data = new GenericData();
 
     private @Nullable BinaryDecoder bytes;
 
@@ -73,7 +75,7 @@ final class AvroRecords {
             }
             ChangeRecords changes = columns.changes();
             if (changes != null && changes.heedsSchemas()) {
-                AvroEnvelope envelope = new AvroEnvelope(schema);
+                AvroEnvelope envelope = new AvroEnvelope(schema, data);
                 changes.heed(
                         stated.computeIfAbsent(schema, unseen -> changes.statedBy(envelope)),
                         lane,

@@ -189,10 +189,23 @@ final class AvroValues {
     }
 
     private static final class StrictReader extends GenericDatumReader<Object> {
+        private @Nullable ResolvingDecoder resolver;
         private int depth;
 
         StrictReader(Schema written) {
             super(written, written, WITH_LOGICAL_TYPES);
+        }
+
+        /** Avro's own would leave the schema in a cache of the thread. */
+        @Override
+        public Object read(@Nullable Object reuse, Decoder in) throws IOException {
+            if (resolver == null) {
+                resolver = DecoderFactory.get().resolvingDecoder(getSchema(), getSchema(), null);
+            }
+            resolver.configure(in);
+            Object value = read(reuse, getSchema(), resolver);
+            resolver.drain();
+            return value;
         }
 
         @Override

@@ -33,17 +33,16 @@ final class FixedAsBytes {
 
     /** @param file whose decoding has been measured */
     static byte[] in(byte[] file) throws IOException {
-        GenericDatumReader<Object> unfixing =
-                new GenericDatumReader<>(null, null, new GenericData().setFastReaderEnabled(false)) {
-                    @Override
-                    protected Object readFixed(Object old, Schema type, Decoder in) throws IOException {
-                        GenericFixed value = (GenericFixed) super.readFixed(null, type, in);
-                        return isPlainFixed(type) ? ByteBuffer.wrap(value.bytes()) : value;
-                    }
-                };
+        GenericDatumReader<Object> unfixing = new SelfContainedReader<>() {
+            @Override
+            protected Object readFixed(Object old, Schema type, Decoder in) throws IOException {
+                GenericFixed value = (GenericFixed) super.readFixed(null, type, in);
+                return isPlainFixed(type) ? ByteBuffer.wrap(value.bytes()) : value;
+            }
+        };
         ByteArrayOutputStream copy = new ByteArrayOutputStream();
         try (DataFileStream<Object> records = new DataFileStream<>(new ByteArrayInputStream(file), unfixing);
-                DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+                DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>(null, new GenericData()))) {
             Schema schema = unfixed(records.getSchema());
             if (schema.equals(records.getSchema())) {
                 return file;
