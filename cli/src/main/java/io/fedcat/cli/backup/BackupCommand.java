@@ -148,8 +148,15 @@ public final class BackupCommand extends KeptRowsCommands {
                     : Text.count(failed.size(), "table") + " did not pass.";
             boolean lacksData =
                     failed.stream().anyMatch(check -> !check.missing().isEmpty());
+            boolean isUnchecked = !lacksData
+                    && failed.stream().anyMatch(check -> !check.unchecked().isEmpty());
             boolean noticed = failed.stream().anyMatch(check -> !check.notices().isEmpty());
-            throw ExitCode.FAILED.failure(count + (noticed ? AFTER_A_NOTICE + "." : "") + (lacksData ? WAYS_ON : ""));
+            throw ExitCode.FAILED.failure(count
+                    + (noticed ? AFTER_A_NOTICE + "." : "")
+                    + (lacksData ? WAYS_ON : "")
+                    + (isUnchecked
+                            ? " Bring back the stores that could not be checked, and run this again. If one is gone for good, relocate it, or run: fedcat backup accept TABLE --yes"
+                            : ""));
         }
     }
 
@@ -197,7 +204,7 @@ public final class BackupCommand extends KeptRowsCommands {
         }
         return check.table()
                 + (check.missing().isEmpty() ? ": not taken over" : ": missing data")
-                + Stream.of(check.notices(), check.conflicts(), check.missing())
+                + Stream.of(check.notices(), check.conflicts(), check.missing(), check.unchecked())
                         .flatMap(List::stream)
                         .collect(joining("\n  ", "\n  ", ""));
     }

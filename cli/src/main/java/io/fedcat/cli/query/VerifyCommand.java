@@ -94,7 +94,13 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
                     new Report(table, held.cut().version(), passed, found.rows(), found.affected(), found.findings());
             print(report, text(report));
             if (!passed) {
-                throw ExitCode.FAILED.failure(table + " has faults");
+                boolean isKnown = found.findings().stream()
+                        .anyMatch(finding ->
+                                finding.kind() != Finding.Kind.UNCHECKED && (noDeletions || finding.isFault()));
+                throw ExitCode.FAILED.failure(table
+                        + (isKnown
+                                ? " has faults"
+                                : " could not be checked in full. End the cause above, and run this again"));
             }
         }
     }

@@ -11,6 +11,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
@@ -60,8 +61,14 @@ final class RelocationCheck {
             LeftBehind.requireNothing(stores, table, relocated);
             LeftBehind.requireLostTables(stores, table, relocated, restoredAt);
         } catch (StoreException e) {
-            throw new StoreException("'%s' was not relocated, because its data is not at '%s': %s"
-                    .formatted(relocated.name(), relocated.location(), e.getMessage()));
+            throw new StoreException("'%s' was not relocated, because %s '%s': %s"
+                    .formatted(
+                            relocated.name(),
+                            OutOfReachException.behind(e).isPresent()
+                                    ? "its data could not be checked at"
+                                    : "its data is not at",
+                            relocated.location(),
+                            e.getMessage()));
         }
     }
 }

@@ -187,9 +187,15 @@ public final class TableRecovery {
 
     /** While the table lacks rows, what is kept may be where they are. */
     private void requireReadable(Table table) {
-        List<String> missing = StoreCheck.ofRows(context.stores(), table).missing();
+        StoreCheck check = StoreCheck.ofRows(context.stores(), table);
+        List<String> missing = check.missing();
         if (!missing.isEmpty()) {
             throw unreadable("discarded", String.join("\n  ", missing));
+        }
+        if (!check.passed()) {
+            throw new RecoveryRefusedException(
+                    "nothing was discarded, because %s could not be checked. Bring its stores back, and run this again\n  %s"
+                            .formatted(context.table(), String.join("\n  ", check.unchecked())));
         }
     }
 

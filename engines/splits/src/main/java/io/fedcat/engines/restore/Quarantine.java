@@ -94,12 +94,12 @@ public final class Quarantine {
         try (Stores stores = new Stores(settings)) {
             if (!holds(name)) {
                 List<String> unreached = table.restoredAt() > 0 ? takeOver(stores, table, table.sources()) : List.of();
-                return StoreCheck.ofRows(stores, table).lacking(unreached);
+                return StoreCheck.ofRows(stores, table).notChecking(unreached);
             }
             StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, backupVersion, unnoticed)
                     .conflictingWith(livingVoters(table));
             if (check.passed()) {
-                check = check.lacking(takeOver(stores, table, table.sources()));
+                check = check.notChecking(takeOver(stores, table, table.sources()));
             }
             if (check.passed()) {
                 // The old catalog's collector was free to delete until just now.

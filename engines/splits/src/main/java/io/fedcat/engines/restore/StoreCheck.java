@@ -10,10 +10,10 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,12 +21,14 @@ import java.util.stream.Stream;
  * What stands between a restored table and its stores. Finding it out writes nothing, since the stores may be a living catalog's.
  *
  * @param missing what the table names that its stores no longer hold
+ * @param unchecked what could not be checked, which proves no loss
  * @param conflicts see {@link Rivals} and {@link LaterChanges#unstamped}
  * @param notices of changes that came after the backup, and that make it misleading
  */
-public record StoreCheck(TableName table, List<String> missing, List<String> conflicts, List<String> notices) {
+public record StoreCheck(
+        TableName table, List<String> missing, List<String> unchecked, List<String> conflicts, List<String> notices) {
     StoreCheck(TableName table, List<String> missing) {
-        this(table, missing, List.of(), List.of());
+        this(table, missing, List.of(), List.of(), List.of());
     }
 
     /**
@@ -38,8 +40,7 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
      */
     public static StoreCheck beforeTakeover(
             Stores stores, Table table, long version, long backupVersion, boolean unnoticed) {
-        List<String> missing =
-                new ArrayList<>(ofRows(stores, table, backupVersion).missing());
+        StoreCheck check = ofRows(stores, table, backupVersion);
         List<String> conflicts = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         // Last, so that the old catalog has had as long as possible to show itself.
@@ -47,16 +48,16 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
             try {
                 LaterChanges later = new LaterChanges(stores, table, source);
                 notices.addAll(later.noticed());
-                if (source.kind() == SourceKind.LOG && missing.isEmpty() && (unnoticed || later.mayHaveLostNotices())) {
+                if (source.kind() == SourceKind.LOG && check.passed() && (unnoticed || later.mayHaveLostNotices())) {
                     later.unstamped().ifPresent(conflicts::add);
                 }
                 Rivals rivals = Rivals.of(stores, table, source, version);
                 rivals.withHigherNumbers().or(() -> rivals.stillAtWork(stores)).ifPresent(conflicts::add);
             } catch (StoreException e) {
-                missing.add("'%s' cannot be listed: %s".formatted(source.name(), e.getMessage()));
+                check = check.failing(source, "cannot be listed", e);
             }
         }
-        return new StoreCheck(table.name(), missing, conflicts, notices);
+        return new StoreCheck(table.name(), check.missing, check.unchecked, conflicts, notices);
     }
 
     /** Reads every row. */
@@ -67,10 +68,9 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
     private static StoreCheck ofRows(Stores stores, Table table, long backupVersion) {
         List<Finding> findings = Verifier.verify(stores, table, Verifier.LanesBegin.AT_THEIR_FIRST_ROW)
                 .findings();
-        List<String> missing = findings.stream()
-                .filter(finding -> finding.kind() == Finding.Kind.MISSING)
-                .map(Finding::detail)
-                .collect(Collectors.toCollection(ArrayList::new));
+        StoreCheck check = ofBounds(stores, table, backupVersion)
+                .lacking(detailsOf(findings, Finding.Kind.MISSING))
+                .notChecking(detailsOf(findings, Finding.Kind.UNCHECKED));
         if (findings.stream().anyMatch(finding -> finding.kind() == Finding.Kind.MISFIT)) {
             // The verifier reads a split only up to its first misfit.
             for (Source source : table.sources()) {
@@ -79,41 +79,71 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
                         EveryRow.read(stores, TableScan.of(table), source);
                     }
                 } catch (StoreException e) {
-                    missing.add("'%s' cannot be read: %s".formatted(source.name(), e.getMessage()));
+                    check = check.failing(source, "cannot be read", e);
                 }
             }
         }
-        return ofBounds(stores, table, backupVersion).lacking(missing);
+        return check;
+    }
+
+    private static List<String> detailsOf(List<Finding> findings, Finding.Kind kind) {
+        return findings.stream()
+                .filter(finding -> finding.kind() == kind)
+                .map(Finding::detail)
+                .toList();
     }
 
     /** Reads bounds and listings, and no row. */
     static StoreCheck ofBounds(Stores stores, Table table, long backupVersion) {
-        List<String> missing = new ArrayList<>();
+        StoreCheck check = new StoreCheck(table.name(), List.of());
         for (Source source : table.sources()) {
             try {
                 if (source.kind() == SourceKind.LOG) {
-                    missing.addAll(belowFloor(stores.log(table, source), source, backupVersion));
+                    check = check.lacking(belowFloor(stores.log(table, source), source, backupVersion));
                 }
                 stores.requireSound(table, source);
             } catch (StoreException e) {
-                missing.add("'%s' is not sound: %s".formatted(source.name(), e.getMessage()));
+                check = check.failing(
+                        source, MissingDataException.isProvedBy(e) ? "is not sound" : "could not be checked", e);
             }
         }
-        return new StoreCheck(table.name(), missing);
+        return check;
+    }
+
+    private StoreCheck failing(Source source, String how, StoreException failure) {
+        List<String> detail = List.of("'%s' %s: %s".formatted(source.name(), how, failure.getMessage()));
+        return MissingDataException.isProvedBy(failure) ? lacking(detail) : notChecking(detail);
+    }
+
+    StoreCheck notChecking(List<String> more) {
+        return new StoreCheck(
+                table,
+                missing,
+                Stream.concat(unchecked.stream(), more.stream()).distinct().toList(),
+                conflicts,
+                notices);
     }
 
     StoreCheck lacking(List<String> more) {
         return new StoreCheck(
-                table, Stream.concat(missing.stream(), more.stream()).distinct().toList(), conflicts, notices);
+                table,
+                Stream.concat(missing.stream(), more.stream()).distinct().toList(),
+                unchecked,
+                conflicts,
+                notices);
     }
 
     StoreCheck conflictingWith(List<String> more) {
         return new StoreCheck(
-                table, missing, Stream.concat(conflicts.stream(), more.stream()).toList(), notices);
+                table,
+                missing,
+                unchecked,
+                Stream.concat(conflicts.stream(), more.stream()).toList(),
+                notices);
     }
 
     public boolean passed() {
-        return missing.isEmpty() && conflicts.isEmpty() && notices.isEmpty();
+        return missing.isEmpty() && unchecked.isEmpty() && conflicts.isEmpty() && notices.isEmpty();
     }
 
     /**

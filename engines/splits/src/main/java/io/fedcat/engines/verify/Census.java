@@ -161,7 +161,7 @@ final class Census {
     /** Call it once, after the scan. */
     synchronized Verification conclude(Stores stores, RowCounts counts, boolean salvaged) {
         // Rows that could not be read would all show as holes, and bury the finding that explains them.
-        if (!affected.containsKey(Kind.MISSING) && !affected.containsKey(Kind.MISFIT)) {
+        if (Stream.of(Kind.MISSING, Kind.UNCHECKED, Kind.MISFIT).noneMatch(affected::containsKey)) {
             reportHoles(stores, counts, salvaged);
         }
         return new Verification(

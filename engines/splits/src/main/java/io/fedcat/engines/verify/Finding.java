@@ -1,6 +1,8 @@
 package io.fedcat.engines.verify;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import java.util.Locale;
 
 /**
@@ -21,6 +23,8 @@ public record Finding(Kind kind, long rows, String detail) {
         ENDANGERED,
         /** A file or a range is gone, is damaged, or has other rows than its manifest says. */
         MISSING,
+        /** A part could not be checked, most often since its store is out of reach. That proves no loss. */
+        UNCHECKED,
         /** A row does not fit the schema. */
         MISFIT,
         /** Rows were published and are in no source, but corrections may have deleted them. It is not a fault by itself. */
@@ -35,6 +39,11 @@ public record Finding(Kind kind, long rows, String detail) {
         public String toString() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** The kind of a failure to read. */
+    public static Kind kindOf(StoreException failure) {
+        return MissingDataException.isProvedBy(failure) ? Kind.MISSING : Kind.UNCHECKED;
     }
 
     public boolean isFault() {

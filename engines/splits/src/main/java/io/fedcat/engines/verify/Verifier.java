@@ -13,6 +13,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
@@ -62,7 +63,7 @@ public final class Verifier {
             }
             return dead;
         } catch (StoreException e) {
-            census.report(Kind.MISSING, 0, String.valueOf(e.getMessage()));
+            census.report(Finding.kindOf(e), 0, String.valueOf(e.getMessage()));
             return DeadSet.NONE;
         }
     }
@@ -141,7 +142,7 @@ public final class Verifier {
                 census.report(Kind.DUPLICATE, repeated, "%s rows have the key of another".formatted(repeated));
             }
         } catch (StoreException e) {
-            census.report(Kind.MISSING, 0, "the keys cannot be compared: " + e.getMessage());
+            census.report(Finding.kindOf(e), 0, "the keys cannot be compared: " + e.getMessage());
         }
     }
 
@@ -151,15 +152,26 @@ public final class Verifier {
                 stores.files(scan.table(), home).badRecords().requireAll();
             }
         } catch (StoreException e) {
-            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(home.name(), e.getMessage()));
+            census.report(Finding.kindOf(e), 0, failed(home, e));
         }
+    }
+
+    private static String failed(Source source, StoreException failure) {
+        return "'%s' %s: %s"
+                .formatted(
+                        source.name(),
+                        Finding.kindOf(failure) == Kind.MISSING ? "is not sound" : "could not be checked",
+                        failure.getMessage());
     }
 
     private void checkLocation(Source source) {
         try {
             stores.ownLocations().require(scan.table(), source);
         } catch (StoreException e) {
-            census.report(Kind.ENDANGERED, 0, String.valueOf(e.getMessage()));
+            census.report(
+                    OutOfReachException.behind(e).isPresent() ? Kind.UNCHECKED : Kind.ENDANGERED,
+                    0,
+                    String.valueOf(e.getMessage()));
         }
     }
 
@@ -168,7 +180,7 @@ public final class Verifier {
         try {
             stores.log(scan.table(), log).check(log.lanes());
         } catch (StoreException e) {
-            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(log.name(), e.getMessage()));
+            census.report(Finding.kindOf(e), 0, failed(log, e));
         }
     }
 
@@ -182,7 +194,7 @@ public final class Verifier {
                 }
             }
         } catch (StoreException e) {
-            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(rows.name(), e.getMessage()));
+            census.report(Finding.kindOf(e), 0, failed(rows, e));
         }
     }
 
@@ -202,7 +214,7 @@ public final class Verifier {
                 });
             } catch (StoreException e) {
                 census.report(
-                        Kind.MISSING,
+                        Finding.kindOf(e),
                         0,
                         "the files of '%s' cannot be listed: %s".formatted(source.name(), e.getMessage()));
             }
@@ -225,7 +237,8 @@ public final class Verifier {
         } catch (MisfitException e) {
             census.report(Kind.MISFIT, 1, String.valueOf(e.getMessage()));
         } catch (StoreException e) {
-            census.report(Kind.MISSING, split.mostRows(), "%s cannot be read: %s".formatted(split, e.getMessage()));
+            census.report(
+                    Finding.kindOf(e), split.mostRows(), "%s cannot be read: %s".formatted(split, e.getMessage()));
         }
     }
 

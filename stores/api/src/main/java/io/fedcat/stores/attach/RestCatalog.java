@@ -7,6 +7,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -200,7 +201,7 @@ public final class RestCatalog {
             throw new StoreException("expected a valid URL, token and headers for the REST catalog %s; found others"
                     .formatted(table.catalog()));
         } catch (IOException | ExecutionException | TimeoutException e) {
-            throw new StoreException("could not reach the REST catalog " + table.catalog(), e);
+            throw new OutOfReachException("could not reach the REST catalog " + table.catalog(), e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException("interrupted while asking " + table.catalog(), e);

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds which rows of signed files one source of a cut shows. It believes only vouchers and the row store, and no index or head. It is
@@ -32,6 +34,7 @@ final class VouchedRows {
     private final ChunkSchema schema;
     private final String identity;
     private final Map<LaneRevision, Optional<Positions>> differences = new ConcurrentHashMap<>();
+    private volatile @Nullable OutOfReachException unreached;
 
     VouchedRows(Stores stores, Table table, Source source) {
         this.stores = stores;
@@ -165,11 +168,19 @@ final class VouchedRows {
         });
     }
 
-    private static Optional<Positions> ask(LaneRange range, Supplier<List<Long>> question) {
+    /** A store that was out of reach for one file is not waited for again for the next. */
+    private Optional<Positions> ask(LaneRange range, Supplier<List<Long>> question) {
+        OutOfReachException earlier = unreached;
+        if (earlier != null) {
+            throw earlier;
+        }
         try {
             return Optional.of(Positions.of(range.lane(), question.get()));
         } catch (MissingDataException cannotTell) {
             return Optional.empty();
+        } catch (OutOfReachException e) {
+            unreached = e;
+            throw e;
         }
     }
 

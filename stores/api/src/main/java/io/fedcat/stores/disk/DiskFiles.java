@@ -1,6 +1,7 @@
 package io.fedcat.stores.disk;
 
 import io.fedcat.stores.error.NoPermissionException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,14 +79,28 @@ public final class DiskFiles {
         }
     }
 
-    /** Like {@link Files#exists}, it says no if it cannot tell, unless that is for want of permission. */
+    /** Unlike {@link Files#exists}, it fails if it cannot tell. */
     public static boolean exists(Path path) {
+        return lookAt(path).isPresent();
+    }
+
+    /** It is 0 for a file that does not exist, and fails if it cannot tell. */
+    public static long size(Path file) {
+        return lookAt(file).map(BasicFileAttributes::size).orElse(0L);
+    }
+
+    private static Optional<BasicFileAttributes> lookAt(Path path) {
         try {
-            return attributes(path).isPresent();
+            return attributes(path);
         } catch (AccessDeniedException e) {
             throw new NoPermissionException(path);
         } catch (IOException e) {
-            return false;
+            Path parent = path.toAbsolutePath().getParent();
+            if (parent != null
+                    && lookAt(parent).filter(above -> !above.isRegularFile()).isEmpty()) {
+                return Optional.empty();
+            }
+            throw new OutOfReachException("could not look at " + path, e);
         }
     }
 

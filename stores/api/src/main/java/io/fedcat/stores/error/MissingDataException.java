@@ -1,6 +1,12 @@
 package io.fedcat.stores.error;
 
-/** Data that a read needs was collected, is damaged or was never written. Most often the cut has outlived its pin. */
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Data that a read needs was collected, is damaged or was never written. Most often the cut has outlived its pin. Callers go on without
+ * such data, so only proof makes this: the store's own word, or bytes that have all come and are wrong.
+ */
 public class MissingDataException extends StoreException {
     public MissingDataException(String message) {
         super(message);
@@ -10,13 +16,16 @@ public class MissingDataException extends StoreException {
         super(message, cause);
     }
 
-    /** For a failed read. One that was not permitted keeps its own error, so that nobody gives up data that is still there. */
-    public static StoreException unlessDenied(String message, Throwable cause) {
-        for (Throwable each = cause; each != null; each = each.getCause()) {
-            if (each instanceof NoPermissionException denied) {
-                return denied;
-            }
-        }
-        return new MissingDataException(message, cause);
+    /** For a failed read. One that did not reach its store keeps its own error, so that nobody gives up data that is still there. */
+    public static StoreException unlessOutOfReach(String message, Throwable cause) {
+        return OutOfReachException.behind(cause)
+                .map(StoreException.class::cast)
+                .orElseGet(() -> new MissingDataException(message, cause));
+    }
+
+    /** Whether a failure, or one of its causes, shows that data is gone or damaged. */
+    public static boolean isProvedBy(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(each -> each instanceof MissingDataException || each instanceof UnreadableRecordException);
     }
 }

@@ -1,6 +1,6 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.iceberg.io.FileInfo;
@@ -84,7 +84,7 @@ final class ConfinedFileIO implements SupportsPrefixOperations {
                 && !path.contains("/..")
                 && !path.contains("\\");
         if (!below && !allowedElsewhere.test(path)) {
-            throw new StoreException(
+            throw new OutOfReachException(
                     "the source at %s names %s, which is outside the locations that this process may read for its table. See --locations"
                             .formatted(root, path));
         }

@@ -146,7 +146,7 @@ final class DeleteIndex implements ManifestCache.Sized {
         } catch (StoreException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + manifest.path(), e);
         }
     }
 
@@ -241,7 +241,7 @@ final class DeleteIndex implements ManifestCache.Sized {
                     "{\"spec-id\":%s,\"fields\":%s}"
                             .formatted(manifest.partitionSpecId(), header.get("partition-spec")));
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "could not read the schema and the partition spec of " + manifest.path(), e);
         }
     }

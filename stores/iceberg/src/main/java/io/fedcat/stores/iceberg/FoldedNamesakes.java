@@ -6,6 +6,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.ParquetFiles;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.OwnFooter;
@@ -73,6 +74,7 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
                             .map(file -> Layout.nameOf(file.path()))
                             .collect(Collectors.toSet());
         } catch (StoreException damaged) {
+            OutOfReachException.rethrowFrom(damaged);
             return Set.of();
         }
     }
@@ -93,6 +95,7 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
             return Optional.of(OwnFooter.of(io.newInputFile(dataFile)).columns().stream()
                     .collect(Collectors.toMap(FileField::id, field -> FileField.columnNamed(field.name()))));
         } catch (StoreException halfWritten) {
+            OutOfReachException.rethrowFrom(halfWritten);
             return Optional.empty();
         }
     }
@@ -128,6 +131,7 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
             }
         } catch (IOException | RuntimeException e) {
             // The caller need not be allowed to list other tables' directories.
+            OutOfReachException.rethrowUnlessDenied(e);
             System.getLogger(FoldedNamesakes.class.getName())
                     .log(System.Logger.Level.WARNING, "Could not look for lost tables in %s: %s".formatted(homes, e));
         }
@@ -139,6 +143,7 @@ record FoldedNamesakes(SupportsPrefixOperations io, Layout layout, Tenancy tenan
         try {
             return Stream.of(StoredSnapshot.readMetadata(io, path));
         } catch (StoreException halfWrittenOrAnothers) {
+            OutOfReachException.rethrowUnlessDenied(halfWrittenOrAnothers);
             return Stream.empty();
         }
     }

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.stores.iceberg.bounded.SelfContainedReader;
 import java.io.IOException;
@@ -122,6 +123,8 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
                         .toString()));
             }
         } catch (IOException | RuntimeException unreadable) {
+            OutOfReachException.rethrowFrom(unreadable);
+
             // Its writer may have died halfway, or another collector may have deleted it. What it does not name is
             // kept.
         }

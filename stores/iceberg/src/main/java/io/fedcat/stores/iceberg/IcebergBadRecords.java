@@ -6,6 +6,7 @@ import io.fedcat.model.table.DeadFile;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.IOException;
@@ -139,10 +140,11 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
     private byte[] bytesOfEither(String name) {
         try {
             return bytesOf(layout.badRecords() + name);
-        } catch (MissingDataException first) {
+        } catch (MissingDataException | OutOfReachException first) {
             try {
                 return bytesOf(layout.metadataDirectory() + RECEIPT + name);
             } catch (MissingDataException second) {
+                // It is lost only if both copies are.
                 first.addSuppressed(second);
                 throw first;
             }
@@ -175,7 +177,7 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
             return new HeapBudget(path).readAll(in);
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied("could not read the bad records in " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read the bad records in " + path, e);
         }
     }
 

@@ -6,6 +6,7 @@ import io.fedcat.model.table.Edits;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.bounded.TooLargeException;
@@ -159,11 +160,12 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     private <T> T readEither(String path, Function<String, Decoder<T>> decoderOfCopy) {
         try {
             return read(path, decoderOfCopy.apply(path));
-        } catch (MissingDataException first) {
+        } catch (MissingDataException | OutOfReachException first) {
 
             try {
                 return read(twinOf(path), decoderOfCopy.apply(twinOf(path)));
             } catch (MissingDataException second) {
+                // It is lost only if both copies are.
                 first.addSuppressed(second);
                 throw first;
             }
@@ -182,7 +184,7 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
             throw e;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "could not read %s, which says which rows were deleted. Restore it from a copy. If there is none: fedcat backup export TABLE DIR"
                             .formatted(path),
                     e);

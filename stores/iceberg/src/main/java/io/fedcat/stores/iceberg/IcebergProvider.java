@@ -5,6 +5,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.Outage;
 import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
@@ -119,7 +120,7 @@ public final class IcebergProvider implements FileStore.Provider {
         String path = Layout.rootOf(location) + "/" + marker.name();
         boolean exists;
         try (FileIO io = fileIo(location, settings)) {
-            exists = io.newInputFile(path).exists();
+            exists = !ReachedFile.isProvedAbsent(io.newInputFile(path));
         } catch (RuntimeException e) {
             // Each FileIO has exceptions of its own.
             throw new StoreException("could not look for " + path, e);
@@ -179,7 +180,7 @@ public final class IcebergProvider implements FileStore.Provider {
             throw new StoreException("could not load %s; is it on the class path?".formatted(name), e);
         }
         if (io instanceof SupportsPrefixOperations listing) {
-            return listing;
+            return new ReachedFileIO(listing, new Outage());
         }
         io.close();
         throw new StoreException("expected a FileIO that can list files, as the collector must; found " + name);

@@ -261,7 +261,7 @@ final class IcebergStore implements FileStore {
     }
 
     private void requireExists(String path) {
-        if (!attempt("look into", () -> io.newInputFile(path).exists())) {
+        if (attempt("look into", () -> ReachedFile.isProvedAbsent(io.newInputFile(path)))) {
             throw new MissingDataException(
                     ("expected the file %s; found none, so no rows are moved into this store. Check that its volume is"
                                     + " mounted here, and that it is not an older copy. If the file is lost for good: fedcat salvage TABLE")
@@ -685,7 +685,7 @@ final class IcebergStore implements FileStore {
         try {
             return AttachedSnapshot.listings(io, layout.root(), snapshot);
         } catch (MissingDataException e) {
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "could not read snapshot %d of the attached table '%s', which its owner may have expired. %s"
                             .formatted(snapshot.id(), tenancy.source(), waysOut()),
                     e);
@@ -704,7 +704,7 @@ final class IcebergStore implements FileStore {
             return;
         }
         InputFile input = io.newInputFile(file.path());
-        long length = attempt("read a file of", () -> input.exists() ? input.getLength() : -1);
+        long length = attempt("read a file of", () -> ReachedFile.isProvedAbsent(input) ? -1 : input.getLength());
         if (length != file.bytes()) {
             throw new MissingDataException(
                     "expected the attached file %s to have %d bytes, as its manifest says; found %s. %s"

@@ -8,6 +8,7 @@ import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
 import io.fedcat.stores.attach.FileSums;
 import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import java.io.IOException;
@@ -189,6 +190,7 @@ final class Inspection {
                 io.newInputFile(directory + "/metadata/version-hint.text").newStream()) {
             return Long.parseLong(new String(hint.readNBytes(MAX_HINT_BYTES), UTF_8).strip());
         } catch (IOException | RuntimeException e) {
+            OutOfReachException.rethrowFrom(e);
             throw new StoreException(
                     "%s does not say which metadata file is current; name the one that its catalog does"
                             .formatted(directory),

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.OwnFooter;
@@ -63,6 +64,7 @@ record KeptFiles(SupportsPrefixOperations io, Layout layout) {
             try {
                 read(file, restores, into);
             } catch (StoreException e) {
+                OutOfReachException.rethrowUnlessDenied(e);
                 into.unreadable(file.location(), String.valueOf(e.getMessage()));
             }
         }

@@ -42,7 +42,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                     new LooseManifest(path, io.newInputFile(path).getLength(), rows);
             return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
         } catch (RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }
 
@@ -60,7 +60,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (StoreException e) {
             throw e;
         } catch (RuntimeException e) {
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
     }
@@ -83,7 +83,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
             throw e;
         } catch (RuntimeException e) {
             // Avro and each FileIO have exceptions of their own.
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
         Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
@@ -140,7 +140,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + manifest.path(), e);
         }
     }
 
@@ -160,7 +160,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + manifest.path(), e);
         }
         if (isCounted()) {
             expectRows(rows(), rows, manifest.path());

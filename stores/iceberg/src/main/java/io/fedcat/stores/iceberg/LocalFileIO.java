@@ -1,9 +1,11 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.Location;
+import io.fedcat.stores.Outage;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
 import io.fedcat.stores.error.NoPermissionException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,7 +51,7 @@ final class LocalFileIO implements SupportsPrefixOperations {
         } catch (AccessDeniedException e) {
             throw new NoPermissionException(path(directory));
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new OutOfReachException("could not list " + directory, e);
         }
     }
 
@@ -58,11 +60,10 @@ final class LocalFileIO implements SupportsPrefixOperations {
         listPrefix(directory).forEach(file -> deleteFile(file.location()));
     }
 
-    /** Iceberg's own class reports a file that it may not read as one that is not there. */
     private static InputFile input(Path path) {
-        return Disk.isWalked(path) || DiskFiles.isDenied(path)
-                ? new WalkedInputFile(path)
-                : org.apache.iceberg.Files.localInput(path.toFile());
+        return new ReachedFile(
+                Disk.isWalked(path) || DiskFiles.isDenied(path) ? new WalkedInputFile(path) : new PlainInputFile(path),
+                new Outage());
     }
 
     private static Path path(String location) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.Copy;
 import java.io.IOException;
@@ -31,7 +32,7 @@ record ManifestCopy(String location, UUID digest, Supplier<Schema> schema, Suppl
     public boolean isIntact(InputFile copy, long round) {
         try {
             return copy.location().contains(checksumInName(MetadataChecksum.ofFile(copy.location(), () -> copy)));
-        } catch (StoreException gone) {
+        } catch (MissingDataException gone) {
             return false;
         }
     }

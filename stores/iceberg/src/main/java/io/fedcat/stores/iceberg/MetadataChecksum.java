@@ -43,7 +43,7 @@ final class MetadataChecksum {
             return (int) in.getChecksum().getValue();
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }
 }

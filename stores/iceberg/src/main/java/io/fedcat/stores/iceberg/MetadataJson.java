@@ -39,7 +39,7 @@ final class MetadataJson {
             json = text.readNBytes(most + 1);
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
         if (json.length > most) {
             throw tooLarge(path);
@@ -64,7 +64,7 @@ final class MetadataJson {
         try {
             return TableMetadataParser.fromJson(path, new String(json, UTF_8));
         } catch (RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }
 
@@ -76,7 +76,7 @@ final class MetadataJson {
             }
             return tokens;
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }
 

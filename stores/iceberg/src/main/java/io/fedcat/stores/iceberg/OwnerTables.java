@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -82,6 +83,7 @@ final class OwnerTables {
                     .limit(3)
                     .toList();
         } catch (RuntimeException notListable) {
+            OutOfReachException.rethrowUnlessDenied(notListable);
             return Optional.empty();
         }
         for (String path : newestFirst) {

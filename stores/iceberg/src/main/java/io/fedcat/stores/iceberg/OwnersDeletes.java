@@ -140,7 +140,7 @@ record OwnersDeletes(FileIO io, Layout layout, ManifestCache cache, AttachedFile
                 readWhole(file, delete.keys(), row -> keys.add(row.values()));
             }
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read the delete file " + file.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read the delete file " + file.path(), e);
         }
         return new Named(
                 rows,

@@ -1,6 +1,6 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.OutOfReachException;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
@@ -45,7 +45,7 @@ record ShallowFileIO(SupportsPrefixOperations io) implements SupportsPrefixOpera
         try {
             return open.get();
         } catch (ValidationException | IllegalArgumentException e) {
-            throw new StoreException(
+            throw new OutOfReachException(
                     "expected all of a table's files in the kind of store that has its metadata; found " + path, e);
         }
     }

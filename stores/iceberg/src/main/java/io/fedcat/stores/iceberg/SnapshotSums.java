@@ -191,7 +191,7 @@ record SnapshotSums(FileIO io, Snapshot snapshot) {
                     .map(DeleteFile::location)
                     .toList();
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + manifest.path(), e);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
 import io.fedcat.stores.error.NoPermissionException;
 import java.io.IOException;
@@ -19,7 +18,7 @@ import org.apache.iceberg.io.SeekableInputStream;
 record WalkedInputFile(Path path) implements InputFile {
     @Override
     public long getLength() {
-        return exists() ? Disk.size(path) : 0;
+        return DiskFiles.size(path);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class ZstandardManifests {
                     stored.rows(),
                     stored.bytes());
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not read " + manifest.path(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + manifest.path(), e);
         }
     }
 

@@ -30,22 +30,34 @@ final class KnownCorrections {
      *
      * @param read gives the chain from a revision to the later of the two, or fails if the lane cannot tell
      */
-    synchronized List<Long> between(LaneRange range, long otherRevision, LongFunction<Chain> read) {
+    List<Long> between(LaneRange range, long otherRevision, LongFunction<Chain> read) {
         long earlier = Math.min(range.revision(), otherRevision);
         long later = Math.max(range.revision(), otherRevision);
-        if (known.containsKey(earlier) && known.containsKey(later)) {
-            return within(range, known.subMap(earlier, false, later, true));
+        NavigableMap<Long, long[]> revisions = new TreeMap<>();
+        long from = earlier;
+        synchronized (this) {
+            if (known.containsKey(earlier) && known.containsKey(later)) {
+                return within(range, known.subMap(earlier, false, later, true));
+            }
+            if (known.containsKey(earlier) && known.lastKey() < later) {
+                from = known.lastKey();
+                revisions.putAll(known.tailMap(earlier, false));
+            }
         }
-        long from = known.containsKey(earlier) && known.lastKey() < later ? known.lastKey() : earlier;
+        // No lock is held meanwhile, or each caller would wait for a store that is down in turn.
         Chain chain = read.apply(from);
-        if (!known.containsKey(from) && !known.containsKey(later)) {
+        revisions.putAll(chain.positions().tailMap(from, false));
+        learn(from, later, chain);
+        return within(range, revisions.headMap(later, true));
+    }
+
+    private synchronized void learn(long from, long to, Chain chain) {
+        if (!known.containsKey(from) && !known.containsKey(to)) {
             known.clear();
         }
         known.putIfAbsent(from, new long[0]);
         known.putAll(chain.positions().tailMap(from, false));
-        List<Long> positions = within(range, known.subMap(earlier, false, later, true));
         forgetOldest(chain.keptRevision());
-        return positions;
     }
 
     private void forgetOldest(long keptRevision) {

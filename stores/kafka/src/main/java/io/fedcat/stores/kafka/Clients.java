@@ -1,7 +1,9 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.Address;
+import io.fedcat.stores.Outage;
 import io.fedcat.stores.StoreAnswers;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,6 +53,7 @@ final class Clients implements AutoCloseable {
     private static final Map<String, String> PRODUCER = Map.of("acks", "all", "enable.idempotence", "true");
 
     private final Address address;
+    private final Outage outage = new Outage();
     private final Map<String, String> settings;
     private final Deque<Consumer<byte[], byte[]>> idle = new ArrayDeque<>();
     private final Deque<BrokerConnections> idleConnections = new ArrayDeque<>();
@@ -96,7 +99,7 @@ final class Clients implements AutoCloseable {
         while (true) {
             Admin asked = admin();
             try {
-                return await(what, request.apply(asked));
+                return outage.call(() -> await(what, request.apply(asked)));
             } catch (StoreException e) {
                 if (!wasReplaced(asked)) {
                     throw e;
@@ -226,7 +229,7 @@ final class Clients implements AutoCloseable {
     }
 
     StoreException failure(String what, Throwable cause) {
-        return new StoreException("could not %s on Kafka at %s".formatted(what, address.hosts()), cause);
+        return new OutOfReachException("could not %s on Kafka at %s".formatted(what, address.hosts()), cause);
     }
 
     @Override

@@ -219,7 +219,8 @@ class AvroRecordsTest {
                         null,
                         Batch.Builder.of(decoded.types(), 1, 0));
 
-        assertThat(Stream.of("after.id", "after.note", "after.other").filter(new AvroEnvelope(envelope)::lacksADefault))
+        assertThat(Stream.of("after.id", "after.note", "after.other")
+                        .filter(new AvroEnvelope(envelope, new GenericData())::lacksADefault))
                 .containsExactly("after.id");
         decode.accept("\2\0\2n\2");
         decode.accept("\2\0\2x\0\12false");

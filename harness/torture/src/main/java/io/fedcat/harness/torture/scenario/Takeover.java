@@ -119,7 +119,7 @@ record Takeover(Stage stage, Stores stores) {
     private long countRows(Promise promise, String what, Table table) {
         Verification read = Verifier.verify(stores, table);
         List<Finding> missing = read.findings().stream()
-                .filter(finding -> finding.kind() == Finding.Kind.MISSING)
+                .filter(finding -> finding.kind() == Finding.Kind.MISSING || finding.kind() == Finding.Kind.UNCHECKED)
                 .toList();
         expect(promise, missing.isEmpty(), "to read all of %s; found %s".formatted(what, missing));
         return read.rows().values().stream().mapToLong(Long::longValue).sum();

@@ -40,7 +40,7 @@ public final class AttachedFile implements InputFile {
             this.footer = new MendedFooter(own.metadata(), ids, fields);
             this.tail = footer.differs() ? ParquetFooter.encode(footer.metadata()) : own.tail();
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not read the footer of " + original.location(), e);
+            throw MissingDataException.unlessOutOfReach("could not read the footer of " + original.location(), e);
         }
     }
 
@@ -61,7 +61,7 @@ public final class AttachedFile implements InputFile {
             Map<Integer, Conversion> conversions = footer.leaveConversionsToReader();
             return CheckedFile.open(new AttachedFile(this)).needing(conversions);
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not read the footer of " + location(), e);
+            throw MissingDataException.unlessOutOfReach("could not read the footer of " + location(), e);
         }
     }
 

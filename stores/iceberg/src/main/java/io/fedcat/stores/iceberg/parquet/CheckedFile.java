@@ -82,10 +82,11 @@ public final class CheckedFile implements FileBytes {
         try {
             return new CheckedFile(input);
         } catch (NotFoundException e) {
-            throw MissingDataException.unlessDenied("expected the file %s; found none".formatted(input.location()), e);
+            throw MissingDataException.unlessOutOfReach(
+                    "expected the file %s; found none".formatted(input.location()), e);
         } catch (RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied("could not open " + input.location(), e);
+            throw MissingDataException.unlessOutOfReach("could not open " + input.location(), e);
         }
     }
 
@@ -154,7 +155,7 @@ public final class CheckedFile implements FileBytes {
         try {
             return ParquetFooter.read(parts.isEmpty() ? this::readUnchecked : this::read, length, new HeapBudget(path));
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not read the footer of " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read the footer of " + path, e);
         }
     }
 
@@ -217,7 +218,7 @@ public final class CheckedFile implements FileBytes {
         try {
             in.close();
         } catch (IOException e) {
-            throw MissingDataException.unlessDenied("could not close " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not close " + path, e);
         }
     }
 
@@ -318,7 +319,7 @@ public final class CheckedFile implements FileBytes {
             in.seek(position);
             IOUtil.readFully(in, into, offset, count);
         } catch (IOException | RuntimeException e) {
-            throw MissingDataException.unlessDenied("could not read " + path, e);
+            throw MissingDataException.unlessOutOfReach("could not read " + path, e);
         }
     }
 }

@@ -99,6 +99,6 @@ final class DecodedGroup implements BatchReader {
     }
 
     private static StoreException unreadable(Exception cause) {
-        return MissingDataException.unlessDenied("could not decode an attached file", cause);
+        return MissingDataException.unlessOutOfReach("could not decode an attached file", cause);
     }
 }

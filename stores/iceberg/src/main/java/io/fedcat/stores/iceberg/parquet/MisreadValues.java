@@ -173,7 +173,7 @@ public final class MisreadValues {
             String path = local.withOnly(input, fields);
             return scan(database, some -> local.rowsAt(path, some), fields);
         } catch (SQLException e) {
-            throw MissingDataException.unlessDenied("could not read " + input.location(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + input.location(), e);
         }
     }
 

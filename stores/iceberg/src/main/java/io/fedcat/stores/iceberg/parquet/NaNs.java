@@ -67,7 +67,7 @@ public enum NaNs {
             }
             return result.getBoolean(2) ? HIDDEN_BY_FOOTER : HIDDEN_BY_MANIFEST;
         } catch (SQLException e) {
-            throw MissingDataException.unlessDenied("could not read " + input.location(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + input.location(), e);
         }
     }
 }

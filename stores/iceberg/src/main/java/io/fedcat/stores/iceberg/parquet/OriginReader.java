@@ -41,7 +41,7 @@ public final class OriginReader {
         } catch (IOException | RuntimeException e) {
             throw e instanceof StoreException known
                     ? known
-                    : MissingDataException.unlessDenied("could not read the origins of " + file.path(), e);
+                    : MissingDataException.unlessOutOfReach("could not read the origins of " + file.path(), e);
         }
     }
 

@@ -250,7 +250,7 @@ final class OwnFile implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
                 failure = e instanceof StoreException known
                         ? known
-                        : MissingDataException.unlessDenied("could not read " + file.path(), e);
+                        : MissingDataException.unlessOutOfReach("could not read " + file.path(), e);
                 throw failure;
             }
         }

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchColumn;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.iceberg.io.FileIO;
 import org.duckdb.DuckDBChunkedResult;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the rows of one Parquet file. DuckDB reads those that an {@link OwnFile} cannot. */
 public final class ParquetReader implements BatchReader.Filler {
+    /** How DuckDB words a want of memory, a cancellation, and a failure of the system's own calls. */
+    private static final Pattern NO_FAULT_OF_THE_FILE = Pattern.compile(
+            "Out of Memory Error|INTERRUPT Error|Too many open files|Permission denied|Input/output error|Stale file handle");
+
     /** Sets a batch's row from one of DuckDB's that is not null. */
     private interface Decoder {
         void decode(DuckDBReadableVector from, int theirs, BatchColumn into, int row);
@@ -159,7 +165,9 @@ public final class ParquetReader implements BatchReader.Filler {
                     .mapToObj(result.chunk()::vector)
                     .toList();
         } catch (SQLException e) {
-            throw MissingDataException.unlessDenied("could not read " + file.path(), e);
+            throw NO_FAULT_OF_THE_FILE.matcher(String.valueOf(e.getMessage())).find()
+                    ? new OutOfReachException("could not read " + file.path(), e)
+                    : MissingDataException.unlessOutOfReach("could not read " + file.path(), e);
         }
     }
 

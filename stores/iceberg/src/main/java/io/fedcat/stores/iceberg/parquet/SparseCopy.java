@@ -169,11 +169,11 @@ final class SparseCopy {
             }
             return bytes;
         } catch (NotFoundException e) {
-            throw MissingDataException.unlessDenied(
+            throw MissingDataException.unlessOutOfReach(
                     "expected the file %s; found none".formatted(original.location()), e);
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw MissingDataException.unlessDenied("could not read " + original.location(), e);
+            throw MissingDataException.unlessOutOfReach("could not read " + original.location(), e);
         }
     }
 

@@ -6,6 +6,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.nio.charset.StandardCharsets;
@@ -73,7 +74,13 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public boolean exists(int lane) {
-        return sessions.run(schemaOf(lane), connection -> exists(connection, schemaOf(lane)));
+        return sessions.run(schemaOf(lane), connection -> {
+            boolean exists = exists(connection, schemaOf(lane));
+            if (!exists) {
+                Sessions.requirePrimary(connection);
+            }
+            return exists;
+        });
     }
 
     @Override
@@ -101,7 +108,7 @@ public final class PostgresDatabase implements Database {
         String denied =
                 "SELECT count(*) FROM pg_namespace WHERE nspname = '%s' AND NOT has_schema_privilege(oid, 'USAGE')";
         return number(connection, denied.formatted(schema)) > 0
-                ? new StoreException(
+                ? new OutOfReachException(
                         "this role may not use the schema %s. Grant it USAGE on that, and SELECT on its tables"
                                 .formatted(schema))
                 : new MissingDataException("expected the schema " + schema + "; found none");

@@ -3,7 +3,10 @@ package io.fedcat.stores.jdbc.postgres;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fedcat.stores.Address;
+import io.fedcat.stores.Outage;
 import io.fedcat.stores.StoreAnswers;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
 import io.fedcat.stores.row.BatchMemory;
@@ -11,6 +14,7 @@ import io.fedcat.stores.row.RowLength;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.SQLWarning;
@@ -49,6 +53,7 @@ final class Sessions implements AutoCloseable {
     private static final Duration LAST_SILENCE = Duration.ofMinutes(10);
 
     private static final String OUTCOME_UNKNOWN = "40003";
+    private static final String CANNOT_SERVE_NOW = "57P03";
     static final String LOCK_TIMEOUT = "55P03";
     static final String USUAL_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '2s'";
     /** A lost connection, a deadlock, too many locks or connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
@@ -79,6 +84,7 @@ final class Sessions implements AutoCloseable {
 
     private final Address address;
     private final HikariDataSource pool;
+    private final Outage outage = new Outage();
     /** False if the user has set the driver's own timeout. */
     private final boolean limitsSilence;
 
@@ -117,6 +123,10 @@ final class Sessions implements AutoCloseable {
 
     /** @param schema whose tables the work names. It holds no quotes. */
     <T> T run(String schema, Query<T> work) {
+        return outage.call(() -> runPatiently(schema, work));
+    }
+
+    private <T> T runPatiently(String schema, Query<T> work) {
         long start = System.nanoTime();
         boolean hasFailed = false;
         boolean blocked = false;
@@ -130,7 +140,7 @@ final class Sessions implements AutoCloseable {
                     evict(connection, schema);
                 }
                 execute(connection, BEGIN.formatted(schema, USUAL_LOCK_TIMEOUT));
-                T result = work.apply(connection);
+                T result = believed(connection, work);
                 commit(connection);
                 StoreAnswers.noteOne();
                 return result;
@@ -154,12 +164,37 @@ final class Sessions implements AutoCloseable {
                 if (!isPassing(e)
                         || System.nanoTime() - start > PATIENCE.toNanos()
                         || Thread.currentThread().isInterrupted()) {
-                    throw new StoreException(
-                            "could not use the database %s at %s".formatted(address.name(), address.hosts()),
-                            e instanceof SQLTransientConnectionException && e.getCause() != null ? e.getCause() : e);
+                    String message = "could not use the database %s at %s".formatted(address.name(), address.hosts());
+                    Throwable cause =
+                            e instanceof SQLTransientConnectionException && e.getCause() != null ? e.getCause() : e;
+                    throw isOutOfReach(e)
+                            ? new OutOfReachException(message, cause)
+                            : new StoreException(message, cause);
                 }
                 blocked = LOCK_TIMEOUT.equals(e.getSQLState());
                 LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private static <T> T believed(Connection connection, Query<T> work) throws SQLException {
+        try {
+            return work.apply(connection);
+        } catch (MissingDataException e) {
+            connection.rollback();
+            requirePrimary(connection);
+            throw e;
+        }
+    }
+
+    /** Only a primary's word shows that something is missing. A pooler may lead to a standby that lags, whatever the driver was told. */
+    static void requirePrimary(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet inRecovery = statement.executeQuery("SELECT pg_is_in_recovery()")) {
+            if (inRecovery.next() && inRecovery.getBoolean(1)) {
+                throw new SQLException(
+                        "expected a primary; found a standby, which may lag. Point the location at the primary",
+                        CANNOT_SERVE_NOW);
             }
         }
     }
@@ -198,6 +233,12 @@ final class Sessions implements AutoCloseable {
     private static boolean isPassing(SQLException e) {
         return Objects.requireNonNullElse(e.getSQLState(), e instanceof SQLTransientConnectionException ? "08000" : "")
                 .matches(PASSING);
+    }
+
+    /** A refused login or right counts too. A lock concerns one lane, whose server has answered. */
+    private static boolean isOutOfReach(SQLException e) {
+        return String.valueOf(e.getSQLState()).matches("28...|42501")
+                || (isPassing(e) && !LOCK_TIMEOUT.equals(e.getSQLState()));
     }
 
     /** Whether a statement got no answer in time. A connection that could not be opened does not count. */

@@ -1,0 +1,38 @@
+package io.fedcat.stores.error;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A store did not answer, failed or refused. That says nothing about its data, so nothing may be given up or passed over for it. */
+public class OutOfReachException extends StoreException {
+    public OutOfReachException(String message) {
+        super(message);
+    }
+
+    public OutOfReachException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    /** A failure itself or one of its causes, since libraries wrap what they meet. */
+    public static Optional<OutOfReachException> behind(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .filter(OutOfReachException.class::isInstance)
+                .map(OutOfReachException.class::cast)
+                .findFirst();
+    }
+
+    /** For a {@code catch} that passes over what is absent or damaged. */
+    public static void rethrowFrom(Throwable failure) {
+        behind(failure).ifPresent(unreached -> {
+            throw unreached;
+        });
+    }
+
+    /** The same, where the caller needs no permission to look. */
+    public static void rethrowUnlessDenied(Throwable failure) {
+        if (behind(failure).filter(NoPermissionException.class::isInstance).isEmpty()) {
+            rethrowFrom(failure);
+        }
+    }
+}
