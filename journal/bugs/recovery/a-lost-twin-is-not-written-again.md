@@ -1,6 +1,6 @@
 # A lost copy of a dead file is not written again
 
-Date: 2027-01-09. Area: recovery. Status: open. Ids: leads/40, leads/46.
+Date: 2027-01-09. Area: recovery. Status: fixed. Ids: leads/40, leads/46.
 
 **Found** as a lead of an independent test of the core.
 
@@ -13,6 +13,7 @@ The new copy has its first writer's token, which a restore's check would take fo
 
 **Test.** `EditorIT.aCollectorWritesALostCopyOfADeadFileAgain`.
 
-**Cost.** Two more listings in a collector's round, for a table that has dead files. A copy that is damaged at its full length is not looked for.
+**Cost.** Two more listings in a collector's round, for a table that has dead files. 
 
-**Open** as `leads/46`: such a copy stays damaged, and `fedcat verify` does not say so. No fix has been tried.
+**Then** `leads/46`: a copy that was damaged at its full length stayed so. A collector now reads both copies of a file when it first sees it and then daily, and replaces the one that fails its checksum.
+`verify` reads both, and reports a damaged one as `endangered`. `DeadCopiesIT` tests both copies, with a flipped bit and with an added byte.

@@ -27,6 +27,10 @@ final class Front implements AutoCloseable {
         return (options.contains("--certificate") ? "https://" : "http://") + Port.HOST + ":" + port.number();
     }
 
+    ProcessHandle handle() {
+        return process.handle();
+    }
+
     void killAndRestart() throws IOException {
         process.close();
         process = launch();

@@ -64,7 +64,7 @@ final class RelocationCheck {
             throw new StoreException("'%s' was not relocated, because %s '%s': %s"
                     .formatted(
                             relocated.name(),
-                            OutOfReachException.behind(e).isPresent()
+                            OutOfReachException.mayExplain(e)
                                     ? "its data could not be checked at"
                                     : "its data is not at",
                             relocated.location(),

@@ -58,6 +58,7 @@ public final class Collector extends Worker {
     private final CopyCheck copies;
     private final CacheUpkeep cache;
     private final StrandedHolds stranded;
+    private final DeadCopies deadCopies = new DeadCopies();
 
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
@@ -165,7 +166,7 @@ public final class Collector extends Worker {
 
     private void mendDeadFiles(Table table, Source home, Retention retention) {
         try {
-            context.stores().files(table, home).deadFiles().mend(retention.lastToken(), table.edits());
+            deadCopies.mend(context.stores().files(table, home).deadFiles(), retention.lastToken(), table.edits());
             reportWithheld(DEAD_FILES, List.of());
         } catch (StoreException e) {
             // The survey reports a file that has no copy left.

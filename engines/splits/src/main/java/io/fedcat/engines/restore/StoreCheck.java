@@ -10,7 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +104,7 @@ public record StoreCheck(
                 stores.requireSound(table, source);
             } catch (StoreException e) {
                 check = check.failing(
-                        source, MissingDataException.isProvedBy(e) ? "is not sound" : "could not be checked", e);
+                        source, OutOfReachException.mayExplain(e) ? "could not be checked" : "is not sound", e);
             }
         }
         return check;
@@ -112,7 +112,7 @@ public record StoreCheck(
 
     private StoreCheck failing(Source source, String how, StoreException failure) {
         List<String> detail = List.of("'%s' %s: %s".formatted(source.name(), how, failure.getMessage()));
-        return MissingDataException.isProvedBy(failure) ? lacking(detail) : notChecking(detail);
+        return OutOfReachException.mayExplain(failure) ? notChecking(detail) : lacking(detail);
     }
 
     StoreCheck notChecking(List<String> more) {

@@ -1,7 +1,7 @@
 package io.fedcat.engines.verify;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import java.util.Locale;
 
@@ -19,7 +19,7 @@ public record Finding(Kind kind, long rows, String detail) {
         DUPLICATE,
         /** Rows of an attached table have the same keys as rows of another source. */
         OVERLAP,
-        /** A store lies inside an Iceberg table, whose maintenance would delete it. */
+        /** A store lies inside an Iceberg table, whose maintenance would delete it. Or one of a dead file's two copies is damaged. */
         ENDANGERED,
         /** A file or a range is gone, is damaged, or has other rows than its manifest says. */
         MISSING,
@@ -43,7 +43,7 @@ public record Finding(Kind kind, long rows, String detail) {
 
     /** The kind of a failure to read. */
     public static Kind kindOf(StoreException failure) {
-        return MissingDataException.isProvedBy(failure) ? Kind.MISSING : Kind.UNCHECKED;
+        return OutOfReachException.mayExplain(failure) ? Kind.UNCHECKED : Kind.MISSING;
     }
 
     public boolean isFault() {

@@ -93,6 +93,7 @@ public final class Verifier {
                 .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
         table.sources().forEach(verifier::checkLocation);
         table.editStore().ifPresent(verifier::checkBadRecords);
+        table.editStore().ifPresent(verifier::checkDeadCopies);
         verifier.census.passOverUnpublished(counts, salvaged);
         verifier.dead.forEach(verifier.census::sawDead);
         return verifier.census.conclude(stores, counts, salvaged);
@@ -143,6 +144,22 @@ public final class Verifier {
             }
         } catch (StoreException e) {
             census.report(Finding.kindOf(e), 0, "the keys cannot be compared: " + e.getMessage());
+        }
+    }
+
+    private void checkDeadCopies(Source home) {
+        try {
+            for (String copy : stores.files(scan.table(), home)
+                    .deadFiles()
+                    .damagedCopies(scan.table().edits())) {
+                census.report(
+                        Kind.ENDANGERED,
+                        0,
+                        "%s, one of a dead file's two copies, is damaged. To write it again from the other: fedcat collector --once %s"
+                                .formatted(copy, scan.table().name()));
+            }
+        } catch (StoreException e) {
+            census.report(Finding.kindOf(e), 0, failed(home, e));
         }
     }
 

@@ -9,6 +9,7 @@ import io.fedcat.stores.key.Key;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The dead files of one file store. Their names carry their writers' tokens, so they are collected like its other files. */
 public interface DeadFiles {
@@ -45,9 +46,13 @@ public interface DeadFiles {
     List<DeadFile> lost(Edits edits);
 
     /**
-     * Writes each copy of these files again that is gone or cut short, from the other one.
+     * Writes each copy of these files again that is gone or damaged, from the other one.
      *
      * @param asOf a token or version of the catalog that asks
+     * @param isDue whether to read both copies of a file although their lengths agree
      */
-    void mend(long asOf, Edits edits);
+    void mend(long asOf, Edits edits, Predicate<DeadFile> isDue);
+
+    /** The paths of those copies of these files that fail their checksums. It reads them all. */
+    List<String> damagedCopies(Edits edits);
 }

@@ -1,8 +1,5 @@
 package io.fedcat.stores.error;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-
 /**
  * Data that a read needs was collected, is damaged or was never written. Most often the cut has outlived its pin. Callers go on without
  * such data, so only proof makes this: the store's own word, or bytes that have all come and are wrong.
@@ -21,11 +18,5 @@ public class MissingDataException extends StoreException {
         return OutOfReachException.behind(cause)
                 .map(StoreException.class::cast)
                 .orElseGet(() -> new MissingDataException(message, cause));
-    }
-
-    /** Whether a failure, or one of its causes, shows that data is gone or damaged. */
-    public static boolean isProvedBy(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(each -> each instanceof MissingDataException || each instanceof UnreadableRecordException);
     }
 }

@@ -16,10 +16,17 @@ public class OutOfReachException extends StoreException {
 
     /** A failure itself or one of its causes, since libraries wrap what they meet. */
     public static Optional<OutOfReachException> behind(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        return chainOf(failure)
                 .filter(OutOfReachException.class::isInstance)
                 .map(OutOfReachException.class::cast)
                 .findFirst();
+    }
+
+    /** Whether a failure may be a store's or this machine's, rather than something that was found wrong with what has been read. */
+    public static boolean mayExplain(StoreException failure) {
+        return chainOf(failure).noneMatch(each -> each instanceof MissingDataException || each instanceof RecordFailure)
+                && chainOf(failure)
+                        .anyMatch(each -> each instanceof OutOfReachException || !(each instanceof StoreException));
     }
 
     /** For a {@code catch} that passes over what is absent or damaged. */
@@ -34,5 +41,9 @@ public class OutOfReachException extends StoreException {
         if (behind(failure).filter(NoPermissionException.class::isInstance).isEmpty()) {
             rethrowFrom(failure);
         }
+    }
+
+    private static Stream<Throwable> chainOf(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 }

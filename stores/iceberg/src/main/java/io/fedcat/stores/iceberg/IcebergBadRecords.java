@@ -6,6 +6,7 @@ import io.fedcat.model.table.DeadFile;
 import io.fedcat.stores.bad.BadRecord;
 import io.fedcat.stores.bad.BadRecordFiles;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.NoPermissionException;
 import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
@@ -140,6 +141,8 @@ record IcebergBadRecords(SupportsPrefixOperations io, Layout layout, LongConsume
     private byte[] bytesOfEither(String name) {
         try {
             return bytesOf(layout.badRecords() + name);
+        } catch (NoPermissionException ofBothCopies) {
+            throw ofBothCopies;
         } catch (MissingDataException | OutOfReachException first) {
             try {
                 return bytesOf(layout.metadataDirectory() + RECEIPT + name);

@@ -6,6 +6,7 @@ import io.fedcat.model.table.Edits;
 import io.fedcat.stores.dead.DeadFiles;
 import io.fedcat.stores.dead.DeadSet;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.NoPermissionException;
 import io.fedcat.stores.error.OutOfReachException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -160,6 +162,8 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     private <T> T readEither(String path, Function<String, Decoder<T>> decoderOfCopy) {
         try {
             return read(path, decoderOfCopy.apply(path));
+        } catch (NoPermissionException ofBothCopies) {
+            throw ofBothCopies;
         } catch (MissingDataException | OutOfReachException first) {
 
             try {
@@ -203,24 +207,47 @@ record IcebergDeadFiles(SupportsPrefixOperations io, Layout layout, LongConsumer
     }
 
     @Override
-    public void mend(long asOf, Edits edits) {
+    public void mend(long asOf, Edits edits, Predicate<DeadFile> isDue) {
         DataFileCensus census = new DataFileCensus(io, layout);
         for (DeadFile file : edits.dead()) {
             String first = pathOf(file);
             String twin = twinOf(first);
             long ofFirst = census.lengthsIn(layout.metadataDirectory()).getOrDefault(Layout.nameOf(first), -1L);
             long ofTwin = census.lengthsIn(layout.twins()).getOrDefault(Layout.nameOf(twin), -1L);
-            if (ofFirst != ofTwin) {
-                // Only ever the shorter one is replaced, so two collectors cannot delete both.
-                String whole = ofFirst > ofTwin ? first : twin;
-                read(whole, checking(first, file.holdsGraves() ? GRAVES : ENDING, whole));
+            if (ofFirst == ofTwin && (ofFirst < 0 || !isDue.test(file))) {
+                continue;
+            }
+            // A copy that matches its checksum is never replaced, so two collectors cannot delete both.
+            if (!isSound(file, first)) {
+                read(twin, checking(first, endingOf(file), twin));
                 admit.accept(asOf);
-                copy(
-                        whole,
-                        ofFirst > ofTwin ? layout.newTwin(Layout.nameOf(twin)) : first,
-                        Math.min(ofFirst, ofTwin) >= 0);
+                copy(twin, first, ofFirst >= 0);
+            } else if (!isSound(file, twin)) {
+                admit.accept(asOf);
+                copy(first, layout.newTwin(Layout.nameOf(twin)), ofTwin >= 0);
             }
         }
+    }
+
+    @Override
+    public List<String> damagedCopies(Edits edits) {
+        return edits.dead().stream()
+                .flatMap(file -> Stream.of(pathOf(file), twinOf(file.path())).filter(copy -> !isSound(file, copy)))
+                .filter(copy -> io.newInputFile(copy).exists())
+                .toList();
+    }
+
+    private boolean isSound(DeadFile file, String copy) {
+        try {
+            read(copy, checking(pathOf(file), endingOf(file), copy));
+            return true;
+        } catch (MissingDataException goneOrDamaged) {
+            return false;
+        }
+    }
+
+    private static String endingOf(DeadFile file) {
+        return file.holdsGraves() ? GRAVES : ENDING;
     }
 
     private void copy(String from, String to, boolean replaces) {

@@ -13,10 +13,14 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.OutOfReachException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +63,38 @@ class StandbyLongIT {
                 assertThat(store.salvage(5, shown, false, events.all())).isZero();
                 assertThat(store.read(new LaneRange(0, 0, 3, 5), events.all()).toList())
                         .isEqualTo(first.rows());
+            }
+        }
+    }
+
+    /** The setting stands for a pooler that passes a standby off as the primary. Eight readers, and one that follows them, wait once. */
+    @Test
+    void aStandbyThatLagsIsOutOfReachAndHasLostNothing(@TempDir Path dir) {
+        try (PostgresServer primary = new PostgresServer(dir.resolve("primary"));
+                PostgresServer standby = primary.standby(dir.resolve("standby"))) {
+            primary.start();
+            primary.kill();
+            standby.start();
+            Fixture events = Fixture.of(SourceKind.ROWS, standby.location() + "/postgres");
+            Map<String, String> settings = new HashMap<>(primary.settings());
+            settings.put("targetServerType", "any");
+            try (Stores stores = new Stores(new StoreSettings(Map.of(standby.location(), settings)))) {
+                RowStore store = stores.rows(events.table(), events.source());
+                LaneRange shown = new LaneRange(0, 0, 3, 9);
+                long start = System.nanoTime();
+
+                IntStream.rangeClosed(1, 8)
+                        .mapToObj(revision -> CompletableFuture.runAsync(
+                                () -> assertThatThrownBy(() -> store.differences(shown, revision))
+                                        .isInstanceOf(OutOfReachException.class)
+                                        .hasMessageContaining("found a standby"),
+                                task -> new Thread(task).start()))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+                assertThatThrownBy(() -> store.read(shown, events.all()).toList())
+                        .isInstanceOf(OutOfReachException.class);
+
+                assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(110));
             }
         }
     }

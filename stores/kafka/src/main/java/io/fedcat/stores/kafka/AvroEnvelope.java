@@ -47,8 +47,7 @@ record AvroEnvelope(Schema schema, GenericData data) implements StatedFields.Wri
             return new StatedFields.Sent() {
                 @Override
                 public boolean holdsItsDefault(String path) {
-                    return Objects.equals(
-                            valueAt(path), data.getDefaultValue(requireNonNull(fieldAt(path))));
+                    return Objects.equals(valueAt(path), data.getDefaultValue(requireNonNull(fieldAt(path))));
                 }
 
                 @Override
