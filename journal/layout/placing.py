@@ -71,10 +71,8 @@ def follow_the_list(tree: Tree) -> set[Source]:
     return named
 
 
-def place_new_classes(tree: Tree, named: set[Source]) -> None:
+def place_new_classes(new: list[Source]) -> None:
     """One that only the classes of one new package use, among those of its old package, goes with them."""
-    known = set(git("ls-tree", "-r", "--name-only", LISTED_AT).splitlines())
-    new = [it for it in tree.of_kind("main") if it.path not in known and it not in named and it.old.module in HEIRS]
     listed = {source: source.new for source in new}
     for _ in new:
         for source in new:
@@ -206,29 +204,56 @@ def place(tree: Tree) -> None:
     named = follow_the_list(tree)
     divided = {package for package, heirs in heirs_of_packages(tree).items() if heirs != {package}}
     tree.find_uses({*HEIRS} | {source.old.module for source in tree.sources.values() if source.old.package in divided})
-    place_new_classes(tree, named)
+    known = set(git("ls-tree", "-r", "--name-only", LISTED_AT).splitlines())
+    new = [it for it in tree.of_kind("main") if it.path not in known and it not in named and it.old.module in HEIRS]
+    place_new_classes(new)
     keep_the_order(tree)
+    end_new_cycles(tree, set(new))
     place_tests(tree)
     paths = Counter(source.new_path for source in tree.sources.values())
     if twice := [path for path, count in paths.items() if count > 1]:
         raise SystemExit(f"Nothing was changed, since two classes would become each of {twice}. Give one a line in moves.txt.")
 
 
-def cycles(tree: Tree) -> list[tuple[str, str]]:
+def uses_in_cycles(tree: Tree) -> dict[tuple[Home, Home], list[tuple[Source, Source]]]:
     """Uses of one package by another of its module, without which there would be no cycle. The slightest are picked."""
-    weights = Counter(
-        (user.new, used.new)
-        for user in tree.of_kind("main")
-        for used in user.uses
-        if user.new != used.new and user.new.module == used.new.module
-    )
+    uses = defaultdict(list)
+    for user in tree.of_kind("main"):
+        for used in user.uses:
+            if user.new != used.new and user.new.module == used.new.module:
+                uses[user.new, used.new].append((user, used))
     kept: dict[Home, set[Home]] = defaultdict(set)
-    excepted = []
-    for user, used in sorted(weights, key=lambda edge: (-weights[edge], edge)):
-        if user in closure([used], lambda it: kept[it]):
-            excepted.append((user.package, used.package))
-            pairs = [f"{a.name}>{b.name}" for a in tree.of_kind("main") if a.new == user for b in sorted(a.uses) if b.new == used]
-            print(f"A cycle in {user.module}: {user.package} uses {used.package} ({' '.join(pairs[:6])}{' ...' if pairs[6:] else ''}).")
+    closing = {}
+    for (start, end), pairs in sorted(uses.items(), key=lambda it: (-len(it[1]), it[0])):
+        if start in closure([end], lambda it: kept[it]):
+            closing[start, end] = sorted(pairs)
         else:
-            kept[user].add(used)
-    return sorted(excepted)
+            kept[start].add(end)
+    return closing
+
+
+def end_new_cycles(tree: Tree, new: set[Source]) -> None:
+    """A new class that the division of its package puts into a cycle goes to the other side, if that ends one."""
+    for (start, end), pairs in uses_in_cycles(tree).items():
+        if any(user.old != used.old for user, used in pairs):
+            continue
+        down = closure([used for _, used in pairs], lambda it: [of for of in it.uses if of.new == end])
+        up = closure([user for user, _ in pairs], lambda it: [by for by in it.users if by.new == start and by.kind == "main"])
+        for group, old, home in [(down, end, start), (up, start, end)]:
+            if group <= new and all(it.new == old for it in group):
+                before = len(uses_in_cycles(tree))
+                for source in group:
+                    source.new = home
+                if len(uses_in_cycles(tree)) < before:
+                    print(f"These are new, and go to {home.package} to end a cycle: {' '.join(sorted(it.name for it in group))}")
+                    break
+                for source in group:
+                    source.new = old
+
+
+def cycles(tree: Tree) -> list[tuple[str, str]]:
+    closing = sorted(uses_in_cycles(tree).items())
+    for (start, end), pairs in closing:
+        examples = " ".join(f"{user.name}>{used.name}" for user, used in pairs[:4])
+        print(f"A cycle in {start.module}: {start.package} uses {end.package} ({examples}{' ...' if pairs[4:] else ''}).")
+    return [(start.package, end.package) for (start, end), _ in closing]
