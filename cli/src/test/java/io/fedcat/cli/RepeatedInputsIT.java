@@ -333,6 +333,24 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
+    void noUnnamedInputIsTakenOnceARowOfAFailedIngestHasLostItsValues() throws IOException {
+        create("id long; port string", "").text();
+        Path all = write(
+                "all.csv", IntStream.range(0, 50_000).mapToObj(id -> id + "\n").collect(joining("", "id\n", "x\n")));
+        assertThat(run("ingest", table, all).err()).contains("in row 50001");
+        sql("UPDATE @ SET port = 'Aden' WHERE id = 77");
+        run("ingest --claim-ttl 1s", table, write("other.csv", "id\n-1\n")).text();
+        run("mover --from log --to files --leave 0s --every 0s --once", table).text();
+        run("purge", table);
+
+        assertThat(run("ingest --claim-ttl 1s", table, write("one.csv", "id\n77\n"))
+                        .err())
+                .contains("changed or erased since", "--id NAME", "--forget ingest-");
+        run("ingest --id next", table, write("next.csv", "id\n-2\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50002,50002");
+    }
+
+    @Test
     void anyOneRowOfAFailedIngestIsRefusedAndNoOtherWritersRowIs() throws IOException {
         create("id long", "").text();
         Path before = write("before.csv", "id\n-1\n");
@@ -431,7 +449,7 @@ class RepeatedInputsIT extends LoadedTables {
     }
 
     @Test
-    void aKeyThatAFailedIngestRepeatsRefusesNoOtherRow() throws IOException {
+    void afterACorrectionAKeyThatAFailedIngestRepeatsIsRefusedAndNoOther() throws IOException {
         createWithARowStore();
         Path all = write(
                 "all.csv",
@@ -441,8 +459,9 @@ class RepeatedInputsIT extends LoadedTables {
         assertThat(run("ingest", table, all).err()).contains("in row 50001");
         run("correct", table, "--key=id=77", "--set=port=Aden").text();
 
-        run("ingest", table, write("next.csv", "id,port\n78,Busan\n")).text();
-        assertThat(sql(COUNTS)).containsExactly("50001,25000");
+        assertThat(run("ingest --claim-ttl 1s", table, write("same.csv", "id,port\n77,p154\n")).err()).contains("up to row 50000", "--id");
+        run("ingest", table, write("next.csv", "id,port\n30000,Busan\n")).text();
+        assertThat(sql(COUNTS)).containsExactly("50001,25001");
     }
 
     @Test

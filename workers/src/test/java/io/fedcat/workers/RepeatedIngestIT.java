@@ -13,6 +13,7 @@ import io.fedcat.model.report.History;
 import io.fedcat.model.report.ProgressList;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
@@ -22,6 +23,7 @@ import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.ingest.ResumableIngest.Options;
 import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.salvage.Salvager;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -152,6 +154,62 @@ class RepeatedIngestIT extends OnOneTable {
 
         assertThat(ingest(ROWS, List.of(first), new Steps(), anew)).isEqualTo(20);
         shipments.assertExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, ROWS})
+    void aNamedIngestThatHasSucceededWritesNothingAgainAndTakesNoOtherInput(String source) {
+        List<Map<String, Object>> first = shipments.expectNew(20);
+        List<Map<String, Object>> second = shipments.expectNew(5);
+        for (long found : List.of(0L, 25L, 25L)) {
+            assertThat(ingest(source, List.of(first, second), new Steps(), new Options("job", "job")))
+                    .isEqualTo(found);
+        }
+        Options job = new Options("job", null);
+        assertThat(ingest(source, List.of(first, second), new Steps(), job)).isEqualTo(25);
+        for (List<List<Map<String, Object>>> other :
+                List.of(List.of(first), List.of(second, first), List.of(first, second, first))) {
+            assertThatThrownBy(() -> ingest(source, other, new Steps(), job))
+                    .hasMessageContainingAll("differs", "--id");
+        }
+        shipments.assertExact();
+    }
+
+    @Test
+    void aNamedIngestIsNotTakenForDoneAfterASalvage() throws IOException {
+        List<List<Map<String, Object>>> input = List.of(shipments.expectNew(20));
+        Options job = new Options("job", null);
+        ingest(LOG, input, new Steps(), job);
+        shipments.move(LOG, ROWS);
+        shipments.stores().close();
+        Disk.deleteTree(dir.resolve(ROWS));
+        Salvager salvager = new Salvager(shipments.context("operator"), ROWS);
+        salvager.findBrokenLanes().keySet().forEach(lane -> salvager.salvage(lane, false));
+
+        assertThatThrownBy(() -> ingest(LOG, input, new Steps(), job)).hasMessageContainingAll("salvaged", "new --id");
+    }
+
+    @Test
+    void theNewestFinishedNamesAreKept() {
+        ingest(ROWS, List.of(shipments.expectNew(1)), new Steps(), new Options("oldest", null));
+        ProgressList list = shipments.client().progress(shipments.name()).join();
+        ingest(ROWS, List.of(shipments.expectNew(1)), new Steps(), new Options("second", null));
+        for (int i = 0; i < 498; i++) {
+            shipments.commit(new SetProgress(
+                    shipments.name(),
+                    list.tableId(),
+                    "job-" + i,
+                    0,
+                    1,
+                    list.notes().get(0).note()));
+        }
+        ingest(ROWS, List.of(shipments.expectNew(1)), new Steps(), new Options("newest", null));
+
+        assertThat(shipments.client().progress(shipments.name()).join().notes())
+                .extracting(ProgressList.Entry::id)
+                .hasSize(500)
+                .contains("second", "newest")
+                .doesNotContain("oldest");
     }
 
     @Test

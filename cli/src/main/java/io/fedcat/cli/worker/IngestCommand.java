@@ -72,14 +72,14 @@ public final class IngestCommand extends StoreCommand {
             names = "--id",
             paramLabel = "NAME",
             description =
-                    "Only a run with this name repeats this one. Default: a repeat is recognised by its first rows.")
+                    "Only a run with this name repeats this one, and after a success it writes nothing. Default: a repeat is recognised by its first rows.")
     @Nullable
     String id;
 
     @Option(
             names = "--forget",
             paramLabel = "ID",
-            description = "First give up this unfinished ingest. The rows that it wrote stay.")
+            description = "First give up this ingest's note. The rows that it wrote stay.")
     @Nullable
     String forget;
 
@@ -169,7 +169,10 @@ public final class IngestCommand extends StoreCommand {
         if (!RunEnd.outlastSignals()) {
             return false;
         }
-        if (ingest.rowsFound() > 0) {
+        if (ingest.hadFinished()) {
+            note("the ingest '%s' had finished, so nothing was written. To write its rows once more, choose a new --id"
+                    .formatted(id));
+        } else if (ingest.rowsFound() > 0) {
             note("an earlier run had written %s, which were not written again"
                     .formatted(Text.count(ingest.rowsFound(), "row")));
         }

@@ -28,6 +28,7 @@ public final class IngestNotes {
         this.context = context;
         this.list = list;
         this.notes = list.notes().stream()
+                .filter(entry -> !FinishedIngest.isIn(entry))
                 .sorted(Comparator.comparingLong(ProgressList.Entry::ageMs).reversed())
                 .flatMap(entry -> Note.parse(entry.note(), IngestNote.class).stream()
                         .map(says ->
@@ -92,6 +93,17 @@ public final class IngestNotes {
     /** The note of any kind that has this id, or that would have it. */
     Note note(String id) {
         return Note.in(list, id, context);
+    }
+
+    Optional<FinishedIngest> finished(String name) {
+        return list.find(name)
+                .filter(FinishedIngest::isIn)
+                .flatMap(entry -> Note.parse(entry.note(), FinishedIngest.class));
+    }
+
+    /** It changes with every salvage. */
+    long lastSalvage() {
+        return note(ProgressList.LAST_SALVAGE).tag();
     }
 
     long restoredAt() {

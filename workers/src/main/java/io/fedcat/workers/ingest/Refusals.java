@@ -92,6 +92,14 @@ final class Refusals {
                 why);
     }
 
+    /** The table no longer has the values with which some rows of the other ingest went in. */
+    static StoreException changedSince(Beginning earlier) {
+        return new StoreException(
+                ("rows of an unfinished ingest of %s have been changed or erased since, so nothing can tell whether this input repeats them."
+                                + " If this is another input, give it a name of its own with --id NAME. Otherwise finish that ingest, or give it up with --forget %s")
+                        .formatted(earlier.path() == null ? "another input" : earlier.path(), quoted(earlier.id())));
+    }
+
     private static StoreException refusal(Beginning earlier, String what, String first, String skip) {
         // A run that forgot a note must not forget its own when it is repeated, so that takes a run with no input.
         String forget = earlier.forgot()

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ingests a whole input so that it can be repeated after any failure, a kill included, without doubling or losing a row.
  *
- * <p>It keeps a note in the catalog, which it removes on success. A later run finds the note by its first batch or by its
+ * <p>It keeps a note in the catalog, which on success it removes, or leaves as a {@link FinishedIngest} if it has a name. A later run finds the note by its first batch or by its
  * name, takes it over, checks that the input is the same as far as the note goes, and goes on from there. Rows are recognised
  * only by the note and by their batch's id, never by their values. An instance is for one run.
  */
@@ -35,6 +35,7 @@ public final class ResumableIngest {
     private long rowsFound;
     private @Nullable String warning;
     private boolean resumable;
+    private boolean repeat;
 
     /**
      * @param name of the note. Without one, the note is found by the input's first batch.
@@ -93,7 +94,12 @@ public final class ResumableIngest {
             return;
         }
         Start start = new Start(context, source, options, input, age);
-        try (BatchWriter opened = new BatchWriter(context, source, start.takeNote(options.forget()))) {
+        IngestNotes notes = start.notesAfterForgetting(options.forget());
+        if (repeatsAFinishedOne(input, notes)) {
+            var unused = report.getAsBoolean();
+            return;
+        }
+        try (BatchWriter opened = new BatchWriter(context, source, start.takeNote(notes, options.forget()))) {
             writer = opened;
             Overlaps overlaps = start.overlaps();
             resume(input, opened, overlaps);
@@ -103,7 +109,7 @@ public final class ResumableIngest {
                 write(input, opened, overlaps);
             }
             if (report.getAsBoolean()) {
-                end(opened.held());
+                end(opened.held(), FinishedIngest.of(opened.held().says(), input.digests(), notes.lastSalvage()));
             }
         } catch (RuntimeException e) {
             throw explained(e);
@@ -120,6 +126,11 @@ public final class ResumableIngest {
         return rowsFound;
     }
 
+    /** Whether a run of this name and input had succeeded, so that this one wrote nothing. */
+    public boolean hadFinished() {
+        return repeat;
+    }
+
     /** Whether this run has saved rows, or tried to append some. */
     public boolean changedTable() {
         return writer != null && writer.changedTable();
@@ -133,6 +144,19 @@ public final class ResumableIngest {
     /** What the user must know although the run has succeeded. */
     public Optional<String> warning() {
         return Optional.ofNullable(warning);
+    }
+
+    private boolean repeatsAFinishedOne(Input input, IngestNotes notes) {
+        String name = options.name();
+        if (name != null) {
+            notes.finished(name).ifPresent(earlier -> {
+                earlier.requireRepeatedBy(name, input, source, notes, context);
+                rowsDone = earlier.finished().rows();
+                rowsFound = rowsDone;
+                repeat = true;
+            });
+        }
+        return repeat;
     }
 
     /** Gets to the end of the first batch that the note does not have as done, or of the last one that it has. */
@@ -170,7 +194,7 @@ public final class ResumableIngest {
      * The run has succeeded, whatever becomes of its note: a job that took it for a failure would repeat it, and find no note
      * if the removal was only late. But a run that has lost its note must fail, or two runs would report one copy of the rows.
      */
-    private void end(HeldNote held) {
+    private void end(HeldNote held, FinishedIngest finished) {
         try {
             Table table = catalog.table();
             Copies copies = new Copies(context, table, table.source(source));
@@ -179,6 +203,10 @@ public final class ResumableIngest {
             warning =
                     "the log may keep a copy of this ingest's note, which would refuse an equal input after a restore. Remove it with --forget %s (%s)"
                             .formatted(Refusals.quoted(held.id()), e.getMessage());
+        }
+        if (options.name() != null) {
+            keep(held, finished);
+            return;
         }
         try {
             held.finish();
@@ -189,6 +217,19 @@ public final class ResumableIngest {
             warning =
                     "the catalog may keep this ingest's note, and then the next equal input writes nothing. Remove it with --forget %s (%s)"
                             .formatted(Refusals.quoted(held.id()), e.getMessage());
+        }
+    }
+
+    /** A note that stays unfinished has all rows as done, so a repeat writes nothing then either. */
+    private void keep(HeldNote held, FinishedIngest finished) {
+        try {
+            held.note().set(finished);
+            FinishedIngest.forgetOldest(context);
+        } catch (RuntimeException e) {
+            if (!Note.isLost(e)) {
+                warning = "all rows are written, but the catalog may still list this ingest as unfinished (%s)"
+                        .formatted(e.getMessage());
+            }
         }
     }
 

@@ -56,18 +56,23 @@ final class Start {
         this.copies = new Copies(context, table, table.source(source));
     }
 
-    /**
-     * Returns the note of an earlier run of this input, settled, or else a new one.
-     *
-     * @param forget a note to forget first
-     */
-    HeldNote takeNote(@Nullable String forget) {
+    /** Returns the notes that are left. */
+    IngestNotes notesAfterForgetting(@Nullable String forget) {
         IngestNotes notes = IngestNotes.read(context);
         // Otherwise the same command, run again, would forget how far it had come itself.
         if (forget != null && !isOfThisCommand(forget, notes)) {
             new Forgetting(context, source).forget(forget);
-            notes = IngestNotes.read(context);
+            return IngestNotes.read(context);
         }
+        return notes;
+    }
+
+    /**
+     * Returns the note of an earlier run of this input, settled, or else a new one.
+     *
+     * @param forget the note that was forgotten first
+     */
+    HeldNote takeNote(IngestNotes notes, @Nullable String forget) {
         Optional<HeldNote> earlier = notes.all().stream()
                 .filter(held -> isSame(held.says().beginning()))
                 .findFirst();
@@ -84,8 +89,8 @@ final class Start {
                 posted,
                 same == null ? freeNote(notes) : same.note(),
                 forget);
-        IngestNotes seen = notes;
-        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held, seen))) {
+
+        for (HeldNote similar : abandoned(notes, held -> !isSame(held) && isSimilar(held, notes))) {
             try {
                 if (mayWaitForItsPipe(similar.says())) {
                     throw Refusals.mayStillRun(
@@ -146,6 +151,10 @@ final class Start {
 
         @Override
         public boolean sharesARowWith(Overlaps.Rows rows) {
+            return isFoundIn(rows) || written.lacksSome();
+        }
+
+        private boolean isFoundIn(Overlaps.Rows rows) {
             // The note's own samples still know rows that have since been corrected or purged.
             return rows.haveOneOf(held.says())
                     || (held.footprint() == null
@@ -163,7 +172,9 @@ final class Start {
                 Noted again = new Noted(settled);
                 if (again.sharesARowWith(rows)) {
                     again.written.requireNoFailure(settled.says().beginning());
-                    throw Refusals.overlaps(settled.says(), rows.batch(), input.batch());
+                    throw again.isFoundIn(rows)
+                            ? Refusals.overlaps(settled.says(), rows.batch(), input.batch())
+                            : Refusals.changedSince(settled.says().beginning());
                 }
                 still.add(again);
             }
@@ -172,7 +183,7 @@ final class Start {
     }
 
     private final class Copied implements Overlaps.Earlier {
-        private final WrittenRows written = new WrittenRows(context, source, 0, Footprint.EMPTY::openUpTo);
+        private final WrittenRows written = new WrittenRows(context, source, 0, 0, Footprint.EMPTY::openUpTo);
         private final Copies.Copy copy;
         private final IngestNotes notes;
 
@@ -216,10 +227,12 @@ final class Start {
 
     /** The copies count too, since a restore may have lost the note or brought back the one that was forgotten. */
     private boolean isOfThisCommand(String id, IngestNotes notes) {
-        return Stream.concat(
-                        notes.find(id).map(held -> held.says().beginning()).stream(),
-                        copies.of(id).stream().map(Copies.Copy::beginning))
-                .anyMatch(earlier -> earlier.forgot() && isSame(earlier));
+        return (id.equals(name)
+                        && notes.finished(id).filter(FinishedIngest::forgot).isPresent())
+                || Stream.concat(
+                                notes.find(id).map(held -> held.says().beginning()).stream(),
+                                copies.of(id).stream().map(Copies.Copy::beginning))
+                        .anyMatch(earlier -> earlier.forgot() && isSame(earlier));
     }
 
     private boolean isSame(Beginning earlier) {

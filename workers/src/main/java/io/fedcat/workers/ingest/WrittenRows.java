@@ -17,6 +17,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowHash;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.TableClient;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes of all the rows that an unfinished ingest wrote, read from wherever the table has them now. A correction leaves nothing of a row
- * but its key, so in a table that has had one they are compared by that, provided that it tells them apart.
+ * but its key, so in a table that has had one they are compared by that.
  */
 final class WrittenRows {
     /** A hash takes 8 bytes, and twice as many again while they are collected and sorted. */
@@ -43,24 +46,39 @@ final class WrittenRows {
     private final WorkerContext context;
     private final String target;
     private final long schemaId;
+    private final long rowsDone;
     private final Function<LaneVector, Footprint> footprint;
     private long @Nullable [] sorted;
     private boolean byKeys;
+    private boolean lacksSome;
     private Set<Integer> widened = Set.of();
     private @Nullable StoreException failure;
 
-    /** @param footprint is given the ends of the target's lanes */
-    WrittenRows(WorkerContext context, String target, long schemaId, Function<LaneVector, Footprint> footprint) {
+    /**
+     * @param rowsDone how many are known to be written
+     * @param footprint is given the ends of the target's lanes
+     */
+    WrittenRows(
+            WorkerContext context,
+            String target,
+            long schemaId,
+            long rowsDone,
+            Function<LaneVector, Footprint> footprint) {
         this.context = context;
         this.target = target;
         this.schemaId = schemaId;
+        this.rowsDone = rowsDone;
         this.footprint = footprint;
     }
 
     /** Where a note does not say how far the ingest got, all later rows of its source may be its own. */
     static WrittenRows of(WorkerContext context, HeldNote held, long restoredAt) {
         return new WrittenRows(
-                context, held.says().target().source(), held.says().target().schemaId(), ends -> {
+                context,
+                held.says().target().source(),
+                held.says().target().schemaId(),
+                held.says().lastRowDone() - held.says().beginning().skipped(),
+                ends -> {
                     Pending pending = held.says().unsettled();
                     Footprint known = Objects.requireNonNull(held.footprint())
                             .plus(pending == null ? List.of() : Footprint.rangesFrom(pending.from(), ends));
@@ -79,7 +97,7 @@ final class WrittenRows {
     }
 
     /** @throws StoreException if they cannot be read, or are too many for the heap */
-    private static long[] read(Stores stores, Table table, String source, Footprint footprint, RowHash hash) {
+    private long[] read(Stores stores, Table table, String source, Footprint footprint, RowHash hash) {
         if (footprint.ranges().stream().mapToDouble(LaneRange::length).sum() > MOST) {
             throw new StoreException("they may be more than the %s that this heap can compare".formatted(MOST));
         }
@@ -87,22 +105,31 @@ final class WrittenRows {
         footprint.ranges().forEach(range -> builder.add(source, range));
         DeadSet origins = builder.build();
         LongStream.Builder hashes = LongStream.builder();
+        DeadSet dead = table.keyed() ? DeadSet.NONE : stores.deadRows().of(table);
+        LongAdder deadFound = new LongAdder();
+        Consumer<Row> found = row -> {
+            hashes.add(hash.of(row.values()));
+            deadFound.add(dead.contains(row.origin()) ? 1 : 0);
+        };
         TableScan scan = TableScan.of(table);
         for (Source holder : table.sources()) {
             if (holder.kind() == SourceKind.LOG && holder.name().equals(source)) {
                 Projection columns = Projection.all(table, holder).asking(Undecodable.PASS_OVER_MISFITS);
                 footprint.ranges().stream()
                         .flatMap(range -> shownOf(range, holder).stream())
-                        .forEach(
-                                range -> add(stores.log(table, holder).batches(range, columns), origins, hash, hashes));
+                        .forEach(range -> add(stores.log(table, holder).batches(range, columns), origins, found));
             } else if (holder.kind() != SourceKind.LOG && !holder.showsAttachedTable()) {
                 try (Stream<Split> splits = scan.splits(stores, holder)) {
                     splits.filter(split -> !(split instanceof Split.OfFile file) || origins.mostIn(file.file()) > 0)
-                            .forEach(split -> add(scan.stored(stores, split), origins, hash, hashes));
+                            .forEach(split -> add(scan.stored(stores, split), origins, found));
                 }
             }
         }
-        return hashes.build().sorted().toArray();
+        long[] all = hashes.build().sorted().toArray();
+        // Other writers' rows in the footprint may make up the count.
+        long killed = dead.size() - dead.minus(origins).size();
+        lacksSome = !table.keyed() && (all.length < rowsDone || deadFound.sum() < killed);
+        return all;
     }
 
     /**
@@ -137,17 +164,15 @@ final class WrittenRows {
                 .map(Field::column)
                 .collect(Collectors.toSet());
         // In a keyed table a row replaces the other of its key, and doubles nothing.
-        if (!now.keyed()
-                && catalog.rowCounts()
-                        .filter(counts -> counts.correctedAt() > schemaId)
-                        .isPresent()) {
-            long[] keys = read(context.stores(), now, target, all, RowHash.of(now.schema(), true, widened));
-            byKeys = IntStream.range(1, keys.length).allMatch(at -> keys[at] != keys[at - 1]);
-            if (byKeys) {
-                return keys;
-            }
-        }
-        return read(context.stores(), now, target, all, RowHash.of(now.schema(), false, widened));
+        byKeys = !now.keyed()
+                && !now.schema().keyColumns().isEmpty()
+                && catalog.rowCounts().filter(counts -> counts.correctedAt() > schemaId).isPresent();
+        return read(context.stores(), now, target, all, RowHash.of(now.schema(), byKeys, widened));
+    }
+
+    /** Whether the first values of some may be gone, so that any row could be one of them. It follows {@link #hasOneOf}. */
+    boolean lacksSome() {
+        return lacksSome;
     }
 
     void requireNoFailure(Beginning earlier) {
@@ -165,13 +190,13 @@ final class WrittenRows {
                         shown.onFrom(Math.max(shown.from(), range.from())).upTo(Math.min(shown.to(), range.to())));
     }
 
-    private static void add(BatchReader batches, DeadSet origins, RowHash hash, LongStream.Builder hashes) {
+    private static void add(BatchReader batches, DeadSet origins, Consumer<Row> found) {
         try (batches) {
             for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
                 IntStream.range(0, batch.size())
                         .mapToObj(batch::row)
                         .filter(row -> origins.contains(row.origin()))
-                        .forEach(row -> hashes.add(hash.of(row.values())));
+                        .forEach(found);
             }
         }
     }

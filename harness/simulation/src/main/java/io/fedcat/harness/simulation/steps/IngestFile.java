@@ -14,8 +14,7 @@ import java.util.stream.Collectors;
 /** A user runs {@code fedcat ingest}, and runs it again after a failure. Its rows must still appear only once. */
 final class IngestFile implements Step {
 
-    private record Unconfirmed(
-            NewRows rows, String name, String command, int damageMark, List<SimulatedProcess> runs) {}
+    private record Unconfirmed(NewRows rows, String command, int damageMark, List<SimulatedProcess> runs) {}
 
     private final List<Unconfirmed> unconfirmed = new ArrayList<>();
 
@@ -35,8 +34,11 @@ final class IngestFile implements Step {
                 ? prepare(world)
                 : world.dice().pick(stopped);
         SimulatedProcess run = world.start("ingest-command", job -> {
-            if (!hasFinished(world, ingest) && job.command(ingest.command).succeeded()) {
-                unconfirmed.remove(ingest);
+            if (job.command(ingest.command).succeeded()) {
+                // The job may lose the exit code.
+                if (ingest.runs.size() > 1) {
+                    unconfirmed.remove(ingest);
+                }
                 if (!world.damage().hasBeenSince(ingest.damageMark)) {
                     ingest.rows.requireShown(world.model().now());
                 }
@@ -50,18 +52,6 @@ final class IngestFile implements Step {
         }
     }
 
-    /** A run may die between its last commit and its exit. To run it again then is to ingest the file twice, on purpose. */
-    private static boolean hasFinished(World world, Unconfirmed ingest) {
-        return world.model().now().shown().containsAll(ingest.rows.ids())
-                && world
-                        .machine()
-                        .quietly(() ->
-                                world.observer().client().progress(World.TABLE).join())
-                        .notes()
-                        .stream()
-                        .noneMatch(note -> note.id().equals(ingest.name));
-    }
-
     private Unconfirmed prepare(World world) {
         SourceKind kind = world.dice().oneOf(SourceKind.LOG, SourceKind.ROWS);
         NewRows rows = Ingest.expect(world, kind);
@@ -71,7 +61,7 @@ final class IngestFile implements Step {
                 .collect(Collectors.joining());
         String command = "ingest @ %s --source %s --id %s --claim-ttl 1s"
                 .formatted(world.write(name + ".jsonl", lines), world.source(kind), name);
-        Unconfirmed ingest = new Unconfirmed(rows, name, command, world.damage().mark(), new ArrayList<>());
+        Unconfirmed ingest = new Unconfirmed(rows, command, world.damage().mark(), new ArrayList<>());
         unconfirmed.add(ingest);
         return ingest;
     }
